@@ -35,6 +35,8 @@ Each session sends its own probe. In one run, 999 sessions sent about 490 per bu
 
 ## Open
 
+[Copies](typescript-copies.md) have since replaced this failover, and ended both cases.
+
 A standby that has answered the probe can still be too distant to accept the payments in time, as in the third row, or can stop within that second.
 One that answers `pending` and drops the transactions expires nothing, but holds the session until the resend timeout: each cancel took 1.55 s instead of 0.36 s.
 

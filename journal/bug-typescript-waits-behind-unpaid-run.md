@@ -47,6 +47,8 @@ Model testers found that, and the scripts are in `checks/reproductions`.
 | Sign them one at a time, without waiting for a reply | Each confirmation changes the predecessor of the next skip, which is signed again. With 10 skips at 1.6 s each, 6 of 30 orders stayed open. One call that never returned expired all later cancels | `slow-signer-expires-cancels-behind-skips` |
 | The same, but sign such a skip again beside the others | The same 6 of 30 | The same |
 
+The [signer queue](typescript-signing.md#signer-queue) has since ended the next two.
+
 ### A signer call that never returns
 
 A call for a skip has no timeout, and the session sends nothing behind it until the window of its transaction ends. Later cancels expire with it. A model tester saw that in 12 of 12 cases, against 6 of 12 before skips were kept after a confirmation.

@@ -11,7 +11,12 @@ import { type ChainParameters, queryParameters } from "./parameters.js";
 import * as queries from "./queries.js";
 import { Reader } from "./reader.js";
 import { iterateBook } from "./streams/book.js";
-import { iterateTopic, type Stream, type StreamOptions } from "./streams/stream.js";
+import {
+  type AccountStreamOptions,
+  iterateTopic,
+  type Stream,
+  type StreamOptions,
+} from "./streams/stream.js";
 import * as topics from "./streams/topics.js";
 import { Session } from "./submission/session.js";
 import type { AccountOptions } from "./submission/signing.js";
@@ -220,13 +225,19 @@ export class Client {
   }
 
   /** Yields the new entries of the account's history. An update may be empty. */
-  async subscribeAccount(address: Address, options?: StreamOptions): Promise<Stream<AccountEntry[]>> {
-    return this.#openStream(topics.buildAccountTopic(normalizeAddress(address)), options);
+  async subscribeAccount(
+    address: Address,
+    { idleIntervalMs, ...options }: AccountStreamOptions = {},
+  ): Promise<Stream<AccountEntry[]>> {
+    return this.#openStream(topics.buildAccountTopic(normalizeAddress(address), idleIntervalMs), options);
   }
 
   /** Yields the trades and order ends of the account. An update may be empty. */
-  async subscribeOrders(address: Address, options?: StreamOptions): Promise<Stream<OrderUpdate[]>> {
-    return this.#openStream(topics.buildOrdersTopic(normalizeAddress(address)), options);
+  async subscribeOrders(
+    address: Address,
+    { idleIntervalMs, ...options }: AccountStreamOptions = {},
+  ): Promise<Stream<OrderUpdate[]>> {
+    return this.#openStream(topics.buildOrdersTopic(normalizeAddress(address), idleIntervalMs), options);
   }
 
   /** Yields the trades and the changed price levels of every height. */

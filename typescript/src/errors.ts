@@ -75,6 +75,11 @@ export class NoResponseError extends JonquilError {
   override name = "NoResponseError";
 }
 
+/** The program reads faster than its link or process can serve. The request was not sent. */
+export class QueueFullError extends JonquilError {
+  override name = "QueueFullError";
+}
+
 /** An answer is false, the genesis is of another chain, or the bytes of a transaction are damaged. */
 export class VerificationError extends JonquilError {
   override name = "VerificationError";

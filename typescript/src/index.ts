@@ -6,6 +6,7 @@ export {
   NoResponseError,
   OrderIdChangedError,
   PostDatedOrderError,
+  QueueFullError,
   type RetryHint,
   RpcError,
   UnprovableBlockError,
@@ -33,7 +34,7 @@ export type { History, HistoryOptions } from "./history.js";
 export type { ClientOptions } from "./options.js";
 export type { Asset, ChainParameters, Market } from "./parameters.js";
 export type { Allowance, Balance, OpenOrder, OrderBook, TradeKey } from "./queries.js";
-export type { Stream, StreamOptions } from "./streams/stream.js";
+export type { AccountStreamOptions, Stream, StreamOptions } from "./streams/stream.js";
 export type { MarketUpdate } from "./streams/topics.js";
 export type { Session } from "./submission/session.js";
 export { type AccountOptions, type SigningOptions, signUnordered } from "./submission/signing.js";

@@ -17,7 +17,10 @@ import { type ProvenTopic, verifyTransactionIds } from "./verification/merkle.js
 import { verifyRanges } from "./verification/state.js";
 import { type CertifiedAnswer, type Verified, Verifier } from "./verification/verifier.js";
 
-const FINALITY_POLL_INTERVAL_MS = 100;
+const HEADER_POLL_INTERVAL_MS = 100;
+/** Without spare tokens, the endpoints are polled at one for each of these intervals, and at most once a second. */
+const TIP_POLL_INTERVAL_MS = 100;
+const MIN_TIP_POLL_INTERVAL_MS = 1000;
 /** Exceeds the default `maxBlockAgeMs` at the longest block interval, so it applies only to a larger one. */
 const MAX_FINALITY_WAIT_MS = 16_000;
 /** The share of `requestTimeoutMs` for which a lookup waits for an endpoint whose last one has timed out. */
@@ -26,7 +29,7 @@ const SILENT_WAIT_FACTOR = 0.25;
 const MAX_TIP_AGE_MS = 1000;
 /** A node waits this long for `minHeight` before it answers `NodeBehind`. */
 const NODE_HEIGHT_WAIT_MS = 500;
-/** A signing waits this long for the preferred endpoint before it asks all. */
+/** A signing waits this long for the preferred endpoint before it asks all, and for a suspended one. */
 const CLOCK_HEDGE_DELAY_MS = 250;
 
 export interface StateResult extends CertifiedAnswer {
@@ -51,6 +54,10 @@ export class Reader {
   readonly verifier: Verifier;
   readonly clock: SharedClock;
   readonly #polls = new SharedTasks<"tips" | "clock", void>();
+  readonly #headerPolls = new SharedTasks<undefined, BlockHeader>();
+  readonly #tipRequests = new SharedTasks<Endpoint, BlockHeader>();
+  #tipsPolledAt = -Infinity;
+  #headerPolledAt = -Infinity;
   /** The endpoints whose lookup has timed out, and that have answered none since. */
   readonly #silentEndpoints = new Set<Endpoint>();
 
@@ -78,11 +85,14 @@ export class Reader {
     return Date.now() - header.time / 1000 > maxAgeMs + this.blockIntervalMs;
   }
 
-  /** Whether the node of `tip` must be suspended. That only replaces the connection of a single endpoint, so it needs no proof. */
-  isBehind(tip: BlockHeader): boolean {
-    if (this.pool.endpoints.length === 1) return this.isOutdated(tip);
-    const ageMs = (this.verifier.estimateChainTime() - tip.time) / 1000;
-    return ageMs > this.settings.maxBlockAgeMs + this.blockIntervalMs;
+  /**
+   * Whether the node of `tip` must be suspended. That only replaces the connection of a single endpoint, so it needs no proof.
+   * The `latencyMs` of the answer does not count, because a pause or a backlog of the client may have caused it.
+   */
+  isBehind(tip: BlockHeader, latencyMs = 0): boolean {
+    const maxAgeMs = this.settings.maxBlockAgeMs + latencyMs;
+    if (this.pool.endpoints.length === 1) return this.isOutdated(tip, maxAgeMs);
+    return (this.verifier.estimateChainTime() - tip.time) / 1000 > maxAgeMs + this.blockIntervalMs;
   }
 
   /** Runs a read of the latest block or state. It repeats an outdated one if another endpoint proves a later block. */
@@ -92,8 +102,9 @@ export class Reader {
   ): Promise<Verified<T>> {
     let source: Endpoint | undefined;
     const readFromEndpoint = async (endpoint: Endpoint) => {
+      const startedAt = performance.now();
       const answer = await read(endpoint, this.verifier.highestHeight);
-      if (this.isBehind(answer.header)) endpoint.beginSuspension();
+      if (this.isBehind(answer.header, performance.now() - startedAt)) endpoint.beginSuspension();
       source = endpoint;
       return answer;
     };
@@ -108,9 +119,25 @@ export class Reader {
       : answer;
   }
 
-  /** Returns the poll in progress, or starts one. */
+  /** Returns the poll in progress, or starts one if the budget allows. */
   startTipPoll(): Promise<void> {
-    return this.#polls.joinTask("tips", () => this.#pollTips());
+    return this.#polls.joinTask("tips", async () => {
+      const { budget, endpoints } = this.pool;
+      const intervalMs = Math.max(MIN_TIP_POLL_INTERVAL_MS, TIP_POLL_INTERVAL_MS * endpoints.length);
+      if (!budget.takeSpareTokens(endpoints.length) && performance.now() < this.#tipsPolledAt + intervalMs)
+        return;
+      this.#tipsPolledAt = performance.now();
+      await this.#pollTips();
+    });
+  }
+
+  /** Returns the latest header to all loops that wait for a block, with one read per `HEADER_POLL_INTERVAL_MS`. */
+  pollLatestHeader(): Promise<BlockHeader> {
+    return this.#headerPolls.joinTask(undefined, async () => {
+      await sleepFor(this.#headerPolledAt + HEADER_POLL_INTERVAL_MS - performance.now());
+      this.#headerPolledAt = performance.now();
+      return this.getLatestHeader();
+    });
   }
 
   /** Polls until a recent block, or else a new one, verifies the clock. */
@@ -138,7 +165,10 @@ export class Reader {
     const firstPoll = pollEndpoint(preferred);
     if (await raceTimeout(firstPoll, CLOCK_HEDGE_DELAY_MS)) return;
     // One node can reveal old blocks one by one, so a block is new only after every endpoint has shown its latest.
-    await pool.askAllEndpoints((endpoint) => (endpoint === preferred ? firstPoll : pollEndpoint(endpoint)));
+    await pool.askAllEndpoints((endpoint) => {
+      const poll = endpoint === preferred ? firstPoll : pollEndpoint(endpoint);
+      return endpoint.suspendedUntil === undefined ? poll : raceTimeout(poll, CLOCK_HEDGE_DELAY_MS);
+    });
     const deadline = performance.now() + this.settings.requestTimeoutMs + 2 * this.blockIntervalMs;
     while (!isVerified()) {
       const [height, lead, startedAt] = [
@@ -176,15 +206,17 @@ export class Reader {
   }
 
   /** If only the local clock calls the tip outdated, another backend of a load balancer may prove that it is. */
-  async #fetchTipOfAnyBackend(endpoint: Endpoint): Promise<BlockHeader> {
-    const tip = await this.#fetchTip(endpoint);
-    if (!this.isOutdated(tip) || this.isBehind(tip)) return tip;
-    let trialTip = tip;
-    await endpoint.tryOtherBackend(async (trial) => {
-      trialTip = await this.#fetchTrialTip(endpoint, trial);
-      return !this.isOutdated(trialTip) && this.isBehind(tip);
+  #fetchTipOfAnyBackend(endpoint: Endpoint): Promise<BlockHeader> {
+    return this.#tipRequests.joinTask(endpoint, async () => {
+      const tip = await this.#fetchTip(endpoint);
+      if (!this.isOutdated(tip) || this.isBehind(tip)) return tip;
+      let trialTip = tip;
+      await endpoint.tryOtherBackend(async (trial) => {
+        trialTip = await this.#fetchTrialTip(endpoint, trial);
+        return !this.isOutdated(trialTip) && this.isBehind(tip);
+      });
+      return trialTip;
     });
-    return trialTip;
   }
 
   async #fetchTip(endpoint: Endpoint, minHeight = this.verifier.highestHeight): Promise<BlockHeader> {
@@ -306,7 +338,7 @@ export class Reader {
       const answer = await this.getHeightAtTime(time);
       const isPending = isPast && answer.header.time < time && !this.isOutdated(answer.header);
       if (!isPending || performance.now() >= deadline) return answer;
-      await sleepFor(FINALITY_POLL_INTERVAL_MS);
+      await sleepFor(HEADER_POLL_INTERVAL_MS);
     }
   }
 
@@ -377,8 +409,10 @@ export class Reader {
       const [{ requestTimeoutMs }, startedAt] = [this.settings, performance.now()];
       if (this.#silentEndpoints.has(endpoint)) {
         // The call continues in the background, so that a late answer restores the full wait.
-        const timeout = sleepFor(requestTimeoutMs * SILENT_WAIT_FACTOR).then(() => undefined);
-        return Promise.race([lookUpTransaction(endpoint, BULK_TIMEOUT_FACTOR), timeout]);
+        return raceTimeout(
+          lookUpTransaction(endpoint, BULK_TIMEOUT_FACTOR),
+          requestTimeoutMs * SILENT_WAIT_FACTOR,
+        );
       }
       try {
         if (asked.has(endpoint)) return await askEndpoint(endpoint);

@@ -5,11 +5,11 @@ import type { BlockHeader } from "../formats/consensus.js";
 import type { Reader } from "../reader.js";
 import type { Connection } from "../transport/connection.js";
 import type { Endpoint } from "../transport/endpoint.js";
-import { RETRY_DELAY_MS } from "../transport/pool.js";
+import { MAX_RETRY_DELAY_MS, RETRY_DELAY_MS } from "../transport/pool.js";
 import { sleepFor } from "../utilities.js";
 import type { Verified } from "../verification/verifier.js";
 import { NotificationTimeoutError, Subscription } from "./subscription.js";
-import type { Topic } from "./topics.js";
+import { DEFAULT_IDLE_INTERVAL_MS, type Topic } from "./topics.js";
 
 export type Stream<T> = AsyncGenerator<Verified<T>, void>;
 
@@ -20,12 +20,15 @@ export interface StreamOptions {
   signal?: AbortSignal;
 }
 
+export interface AccountStreamOptions extends StreamOptions {
+  /** The silence after which a node proves that it has withheld no entry, from 2,000 (the default) to 3,600,000. */
+  idleIntervalMs?: number;
+}
+
 /** A node with outdated updates fails once it is this far behind a catch-up at `MIN_CATCH_UP_RATE`. */
 const MAX_CATCH_UP_DEFICIT_MS = 8000;
 /** Seconds of block time per second. */
 const MIN_CATCH_UP_RATE = 2;
-/** A node sends `idle` on the stream of an account after this much silence. */
-const IDLE_INTERVAL_MS = 2000;
 
 /** How far one node is behind a catch-up. It outlives a subscription, which the node can end at will. */
 class CatchUpMonitor {
@@ -68,10 +71,11 @@ export async function* iterateTopic<T>(
   let nextHeight = fromHeight;
   let failedAt: number | undefined;
   let timeoutFactor = 1;
+  let retryDelayMs = RETRY_DELAY_MS;
   let seenHeight = reader.verifier.highestHeight;
   // A large notification needs longer on a slow link, and a browser does not show its arriving bytes.
   const getTimeoutMs = () => {
-    const minTimeoutMs = settings.requestTimeoutMs + IDLE_INTERVAL_MS + reader.blockIntervalMs;
+    const minTimeoutMs = settings.requestTimeoutMs + DEFAULT_IDLE_INTERVAL_MS + reader.blockIntervalMs;
     const remainingMs = (failedAt ?? -Infinity) + settings.streamTimeoutMs - performance.now();
     return Math.max(minTimeoutMs, Math.min(minTimeoutMs * timeoutFactor, remainingMs));
   };
@@ -95,6 +99,7 @@ export async function* iterateTopic<T>(
         nextHeight = seenHeight + 1;
         failedAt = undefined;
         timeoutFactor = 1;
+        retryDelayMs = RETRY_DELAY_MS;
         tried.clear();
         lackingHeight.clear();
         yield update;
@@ -114,7 +119,9 @@ export async function* iterateTopic<T>(
       seenHeight = reader.verifier.highestHeight;
       if (hasCurrentBlock || hasAdvanced) failedAt = undefined;
       else if (performance.now() - failedAt > settings.streamTimeoutMs) throw error;
-      if (!hasCurrentBlock) await sleepFor(RETRY_DELAY_MS);
+      if (hasCurrentBlock) continue;
+      await sleepFor(retryDelayMs);
+      retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
     }
   }
 }
@@ -126,8 +133,7 @@ export async function* iterateTopic<T>(
 async function waitForParent(reader: Reader, height: number, signal?: AbortSignal): Promise<boolean> {
   let hasCurrentBlock = false;
   while (reader.verifier.highestHeight + 1 < height && !signal?.aborted) {
-    if (hasCurrentBlock) await sleepFor(RETRY_DELAY_MS);
-    const latest = await reader.getLatestHeader().catch((error) => {
+    const latest = await reader.pollLatestHeader().catch((error) => {
       if (isFatalError(error)) throw error;
     });
     if (!latest || reader.isOutdated(latest)) break;
@@ -147,6 +153,7 @@ async function* iterateSubscription<T>(
   signal?: AbortSignal,
 ): Stream<T> {
   const { requestTimeoutMs } = reader.settings;
+  const { idleIntervalMs = DEFAULT_IDLE_INTERVAL_MS } = topic.params;
   const subscription = new Subscription(connection, topic, fromHeight, requestTimeoutMs);
   const closeSubscription = () => subscription.close();
   signal?.addEventListener("abort", closeSubscription);
@@ -154,7 +161,9 @@ async function* iterateSubscription<T>(
     for (let nextHeight = fromHeight; ;) {
       monitor.checkEndpoint(endpoint);
       const startedAt = performance.now();
-      const notification = await subscription.receiveNotification(getTimeoutMs());
+      // The first `idle` of a subscription has the default interval.
+      const extraIdleMs = nextHeight > fromHeight ? idleIntervalMs - DEFAULT_IDLE_INTERVAL_MS : 0;
+      const notification = await subscription.receiveNotification(getTimeoutMs() + extraIdleMs);
       const waitMs = performance.now() - startedAt;
       if (!notification) return;
       if (notification.error) throw new RpcError(notification.error);

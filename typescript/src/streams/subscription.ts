@@ -1,5 +1,6 @@
 import { type JonquilError, NoResponseError } from "../errors.js";
 import type { Connection, Subscriber } from "../transport/connection.js";
+import { startTimeout } from "../utilities.js";
 import type { Notification, Topic } from "./topics.js";
 
 const MAX_QUEUED_COUNT = 256;
@@ -39,14 +40,13 @@ export class Subscription implements Subscriber<Notification> {
   /** Returns `undefined` at the end of a subscription that was closed without an error. */
   async receiveNotification(timeoutMs: number): Promise<Notification | undefined> {
     if (this.#queue.length === 0 && !this.#isClosed) {
-      const timer = setTimeout(
-        () => this.onClose(new NotificationTimeoutError(`no notification for ${timeoutMs} ms`)),
-        timeoutMs,
+      const cancelTimeout = startTimeout(timeoutMs, () =>
+        this.onClose(new NotificationTimeoutError(`no notification for ${timeoutMs} ms`)),
       );
       await new Promise<void>((resolve) => {
         this.#wakeReceiver = resolve;
       });
-      clearTimeout(timer);
+      cancelTimeout();
     }
     const item = this.#queue.shift();
     if (!item && this.#error) throw this.#error;

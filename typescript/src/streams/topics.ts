@@ -15,6 +15,7 @@ import { verifyEntries } from "../history.js";
 import { viewListHeads } from "../queries.js";
 import type { Reader, StateResult } from "../reader.js";
 import type { Endpoint } from "../transport/endpoint.js";
+import { checkInteger } from "../utilities.js";
 import {
   type AccountBatch,
   type AccountEntry,
@@ -40,7 +41,7 @@ export interface Notification {
 export interface Topic<T> {
   /** Follows `subscribe` in the name of the method. */
   name: string;
-  params: object;
+  params: { idleIntervalMs?: number; [name: string]: unknown };
   /** Checks that the notification has everything from `nextHeight` up to its own height, and nothing earlier. */
   verifyNotification(
     reader: Reader,
@@ -53,6 +54,15 @@ export interface Topic<T> {
 export interface MarketUpdate {
   trades: Trade[];
   levelChanges: LevelChange[];
+}
+
+/** A node sends `idle` on the stream of an account after this much silence, unless the subscriber chooses more. */
+export const DEFAULT_IDLE_INTERVAL_MS = 2000;
+const MAX_IDLE_INTERVAL_MS = 3_600_000;
+
+function checkIdleInterval(intervalMs?: number): number | undefined {
+  if (intervalMs === undefined) return undefined;
+  return checkInteger("idleIntervalMs", intervalMs, DEFAULT_IDLE_INTERVAL_MS, MAX_IDLE_INTERVAL_MS);
 }
 
 /** For a stream with one notification per height. */
@@ -126,18 +136,18 @@ export function buildMarketTopic(market: number): Topic<MarketUpdate> {
   };
 }
 
-export function buildAccountTopic(address: Address): Topic<AccountEntry[]> {
+export function buildAccountTopic(address: Address, idleIntervalMs?: number): Topic<AccountEntry[]> {
   return {
     name: "Account",
-    params: { address, proofOnly: true },
+    params: { address, proofOnly: true, idleIntervalMs: checkIdleInterval(idleIntervalMs) },
     verifyNotification: buildListVerifier(HISTORY_LIST, address, ({ account }) => account),
   };
 }
 
-export function buildOrdersTopic(address: Address): Topic<OrderUpdate[]> {
+export function buildOrdersTopic(address: Address, idleIntervalMs?: number): Topic<OrderUpdate[]> {
   return {
     name: "Fills",
-    params: { address, orderEnds: true, proofOnly: true },
+    params: { address, orderEnds: true, proofOnly: true, idleIntervalMs: checkIdleInterval(idleIntervalMs) },
     verifyNotification: buildListVerifier(FILLS_LIST, address, ({ events }) => events),
   };
 }

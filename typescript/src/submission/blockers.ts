@@ -1,6 +1,7 @@
 /** Finds the retained transactions that keep a session from going on, each with a reason to abandon it. */
 
 import type { AbandonmentReason } from "./abandonment.js";
+import type { CopySender } from "./copies.js";
 import { MAX_REFUSAL_COUNT } from "./delivery.js";
 import type { SessionOrder, Slot } from "./session-order.js";
 
@@ -9,13 +10,15 @@ export type Candidates = Iterable<[Slot, AbandonmentReason]>;
 
 /** The longest wait of a cancel or revocation for earlier transactions that no node has accepted. */
 export const MAX_REMOVAL_WAIT_MS = 400;
+/** The same while a standby has a copy, which it has not refused. */
+const MAX_COPY_WAIT_MS = 1000;
 /** The same for accepted ones. It must also pass in block time. */
 export const OMISSION_TIMEOUT_MS = 2000;
 /** The longest wait of any transaction for earlier ones that the caller has not submitted. */
 const MAX_SUBMISSION_WAIT_MS = 3000;
 
 /** Returns the slots that have delayed a submitted successor for too long. */
-export function* iterateOverdueSlots(order: SessionOrder, now: number): Candidates {
+export function* iterateOverdueSlots(order: SessionOrder, copySender: CopySender, now: number): Candidates {
   let [removalWaitMs, waitMs, deadline] = [0, 0, Infinity];
   for (const slot of order.listRetainedSlots().reverse()) {
     const { submission } = slot;
@@ -31,7 +34,9 @@ export function* iterateOverdueSlots(order: SessionOrder, now: number): Candidat
       if (ageMs >= OMISSION_TIMEOUT_MS) deadline = Math.min(deadline, submission.omissionDeadline);
     } else if (delaysRemoval) {
       const blockTime = submission.omittedAt;
-      yield [slot, submission.isAccepted ? { kind: "omitted", blockTime, deadline } : { kind: "unaccepted" }];
+      if (submission.isAccepted) yield [slot, { kind: "omitted", blockTime, deadline }];
+      else if (removalWaitMs > MAX_COPY_WAIT_MS || !copySender.hasCopy(submission))
+        yield [slot, { kind: "unaccepted" }];
     }
   }
 }

@@ -5,13 +5,28 @@ import type { Transaction } from "../formats/transaction.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { Submission } from "./submission.js";
 
+/** One transaction on its way to a node. Exactly one of the callbacks is called. */
+export interface Send {
+  endpoint: Endpoint;
+  /** The skip, if one is needed, and then the transaction. */
+  transactions: Transaction[];
+  /** It does not wait for the subscription of its connection, because another one gets the confirmation too. */
+  isUrgent?: boolean;
+  onAccepted(): void;
+  /** `isRefusal` says that the node has not taken the transaction. */
+  onError(error: JonquilError, isRefusal: boolean): void;
+}
+
 /** The use of one endpoint, until the next failover. */
 export interface Attempt {
   endpoint: Endpoint;
+  startedAt: number;
+  /** That of the endpoint at the start. */
+  suspensionCount: number;
+  /** When a transaction exceeded the resend timeout, unless a later submission has been confirmed. */
+  overdueAt?: number;
   /** The first send of a transaction that has expired since the last confirmation. */
   expiredSentAt?: number;
-  /** Whether the endpoint has answered `RateLimited` since the last send. */
-  isRateLimited?: boolean;
 }
 
 /** This many endpoints, or all, must find a transaction invalid. Fewer faulty ones get no removal skipped. */
@@ -27,6 +42,8 @@ export class Delivery extends Submission {
   /** Whether the last answer of a working node was `pending`. */
   isAccepted = false;
   acceptingAttempt?: Attempt;
+  /** The attempt that has answered `RateLimited`, unless an acceptance has followed. */
+  limitingAttempt?: Attempt;
   /** The latest block time before a resend that has found the accepted transaction uncommitted. */
   omittedAt = 0;
   /** The block time from which this transaction, if it is a removal, passes omitted predecessors. */
@@ -48,6 +65,7 @@ export class Delivery extends Submission {
     if (attempt !== this.attempt) return;
     this.isAccepted = true;
     this.acceptingAttempt = attempt;
+    this.limitingAttempt = undefined;
     this.error = undefined;
     this.#failedEndpoints = undefined;
     this.#failureCount = 0;

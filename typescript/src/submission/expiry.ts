@@ -36,6 +36,10 @@ const SCAN_INTERVAL_MS = 200;
 const CONCURRENT_CALL_COUNT = 16;
 /** Searches that start within this time share a scan, so a pruned block fails no much later one. */
 const GROUP_DURATION_US = 30_000_000;
+/** The IDs of the newest lists stay in about 25 MB, because each later search starts at least 5 s in the past. */
+const MAX_CACHED_ID_COUNT = 1 << 18;
+/** What a list counts for besides its IDs, so that at most 2,048 are cached. */
+const HEADER_ID_COUNT = 128;
 /** Lookups of one transaction per `expiryTimeoutMs` while its scans fail. More would use up a rate limit. */
 const FALLBACK_LOOKUP_COUNT = 3;
 
@@ -43,6 +47,9 @@ export class ExpiryScanner {
   /** When any search last got an ID list or a confirmation. */
   #progressAt = 0;
   #searches: Search[] = [];
+  /** The verified lists of the epoch `#cachedEpoch`, by height. */
+  readonly #cachedLists = new Map<number, Verified<Hash[]>>();
+  #cachedEpoch = 0;
   readonly #added = new WeakSet<Submission>();
   readonly #reader: Reader;
   readonly #turns: EndpointTurns;
@@ -99,6 +106,7 @@ export class ExpiryScanner {
       this.#searches = this.#searches.filter(({ submission }) => !submission.isSettled);
     }
     clearInterval(timer);
+    this.#cachedLists.clear();
   }
 
   /** Applies `expiryTimeoutMs` during a scan, whose failovers can take far longer. It allows for at least one call. */
@@ -143,13 +151,26 @@ export class ExpiryScanner {
     const endHeight = verifier.highestHeight + 1;
     for (; height < endHeight && group.some(isOpen); height += CONCURRENT_CALL_COUNT) {
       const heights = listRange(height, Math.min(height + CONCURRENT_CALL_COUNT, endHeight));
-      const lists = new Map<number, Verified<Hash[]>>();
+      const { epoch } = verifier.committee;
+      if (epoch !== this.#cachedEpoch) this.#cachedLists.clear();
+      this.#cachedEpoch = epoch;
+      const lists = new Map([...this.#cachedLists].filter(([key]) => heights.includes(key)));
       try {
         await this.#fetchLists(heights, lists);
+        this.#cacheLists(lists);
       } finally {
         for (let block = lists.get(height); block; block = lists.get(block.header.height + 1))
           applyBlock(block, group.filter(isOpen));
       }
+    }
+  }
+
+  #cacheLists(lists: Map<number, Verified<Hash[]>>): void {
+    for (const [height, list] of lists) this.#cachedLists.set(height, list);
+    let idCount = 0;
+    for (const [height, { value }] of [...this.#cachedLists].sort(([left], [right]) => right - left)) {
+      idCount += value.length + HEADER_ID_COUNT;
+      if (idCount > MAX_CACHED_ID_COUNT) this.#cachedLists.delete(height);
     }
   }
 

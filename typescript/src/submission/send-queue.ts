@@ -1,6 +1,6 @@
 /**
- * Sends the transactions of one session, or one version 1 transaction, in order to one endpoint at a time. After a
- * failure or a timeout, it sends all unresolved ones to the next endpoint.
+ * Sends the transactions of one session, or one version 1 transaction, in order to one active endpoint. After a failure
+ * of that, it sends all unresolved ones to the next. While it only delays them, standbys get copies.
  */
 
 import { type JonquilError, RpcError } from "../errors.js";
@@ -15,19 +15,10 @@ import {
   MAX_REMOVAL_WAIT_MS,
   OMISSION_TIMEOUT_MS,
 } from "./blockers.js";
-import { type Attempt, Delivery, isInvalidVerdict } from "./delivery.js";
+import { CopySender } from "./copies.js";
+import { type Attempt, Delivery, isInvalidVerdict, type Send } from "./delivery.js";
 import type { ExpiryScanner } from "./expiry.js";
 import { isRetained, SessionOrder, type Slot } from "./session-order.js";
-
-/** One transaction on its way to a node. Exactly one of the callbacks is called. */
-export interface Send {
-  endpoint: Endpoint;
-  /** The skip, if one is needed, and then the transaction. */
-  transactions: Transaction[];
-  onAccepted(): void;
-  /** `isRefusal` says that the node has not taken the transaction. */
-  onError(error: JonquilError, isRefusal: boolean): void;
-}
 
 /** The first retained transactions, as far as one endpoint has answered that they are invalid removals. */
 interface InvalidRun {
@@ -50,26 +41,19 @@ const MAX_FEE_CHECK_COUNT = 64;
 const MAX_INVALID_RUN_LENGTH = 32;
 /** The same node accepts the transaction after a pause. */
 const FLOW_CONTROL_KINDS = ["RateLimited", "PredecessorMissing"];
-/** A rate limit causes no failover to an endpoint whose last error is this recent. That bounds the load if all refuse. */
-const MIN_ERROR_AGE_MS = 1000;
-/** A removal waits this long for a rate limit to end. The rest of `MAX_REMOVAL_WAIT_MS` is for the next endpoint. */
-const RATE_LIMIT_FAILOVER_DELAY_MS = MAX_REMOVAL_WAIT_MS / 2;
-/** An answered probe is repeated at this age, because the endpoint may have stopped since. */
-const MAX_PROBE_AGE_MS = 1000;
+/** While a removal waits behind a rate limit, a further standby is added at this interval. */
+const URGENT_COPY_INTERVAL_MS = 100;
+/** A busy session stays at least this long at an endpoint that works, before it returns to a preferred one. */
+const MIN_ATTEMPT_DURATION_MS = 5000;
 
 export class SendQueue {
   readonly order = new SessionOrder();
   readonly #tried = new Set<Endpoint>();
   /** The endpoints whose last reply was no timeout or unavailability. */
   readonly #working = new Set<Endpoint>();
-  /** When each endpoint last failed or refused a send. */
-  readonly #errorTimes = new Map<Endpoint, number>();
-  /** When each endpoint answered its last probe, or `Infinity` while that is pending. */
-  readonly #probeAnswerTimes = new Map<Endpoint, number>();
+  readonly #copySender: CopySender;
   #attempt?: Attempt;
   #pausedUntil = 0;
-  /** A rate limit has caused a failover since the last confirmation, so the next round of attempts needs no pause. */
-  #hasLeftRateLimit = false;
   #feesCheckedAt = 0;
   #timedOutAt = 0;
   #timeoutFactor = 1;
@@ -82,7 +66,9 @@ export class SendQueue {
     private readonly reader: Reader,
     private readonly scanner: ExpiryScanner,
     private readonly scheduleSends: () => void,
-  ) {}
+  ) {
+    this.#copySender = new CopySender(reader.pool, scheduleSends);
+  }
 
   addTransaction(transaction: Transaction, mayHaveSpread: boolean): Delivery {
     const slot = this.order.retainTransaction(transaction);
@@ -139,13 +125,17 @@ export class SendQueue {
     const retained = this.order.listRetainedSlots();
     const run: InvalidRun = { floor: this.order.floor, length: 0, blockingCount: 0, answers: new Map() };
     this.#checkFees(retained, now);
-    this.#leaveRateLimitedEndpoint(retained, now);
+    // Another call has found the endpoint behind or faulty, so its transactions need no timeout of their own.
+    if (this.#attempt && this.#attempt.suspensionCount < this.#attempt.endpoint.suspensionCount)
+      this.#endAttempt();
+    const sendable: [Delivery, Transaction[]][] = [];
     for (const [index, slot] of retained.slice(0, MAX_UNCONFIRMED_COUNT).entries()) {
       const delivery = slot.submission;
       if (delivery && index === 0) this.#checkTimeout(delivery, now);
       if (!delivery) break;
       const skips = this.order.getSkips(slot, this.scheduleSends);
       if (!skips) break;
+      sendable.push([delivery, skips]);
       // Until the signer fails, skips are signed during a pause too. Otherwise each waits for the refusal of the previous one.
       if (now < this.#pausedUntil) {
         if (slot.skip?.failureCount) break;
@@ -164,7 +154,7 @@ export class SendQueue {
         }),
       );
     }
-    return sends;
+    return [...sends, ...this.#collectCopies(retained, sendable, now)];
   }
 
   /** Resends without waiting for the timeout, because confirmations arrive only on the connection of a send. */
@@ -180,10 +170,9 @@ export class SendQueue {
     now: number,
     onAnswer: (endpoint: Endpoint, error?: JonquilError) => void,
   ): Send {
-    this.#attempt ??= { endpoint: this.reader.pool.selectEndpoint(this.#tried) };
-    const [attempt, blockTime] = [this.#attempt, this.reader.verifier.latestTime];
+    const attempt = this.#attempt ?? this.#beginAttempt(this.reader.pool.selectEndpoint(this.#tried));
+    const blockTime = this.reader.verifier.latestTime;
     if (delivery.attempt !== attempt) Object.assign(delivery, { attempt, sentAt: now });
-    attempt.isRateLimited = false;
     delivery.needsResend = false;
     delivery.sentSkip = skips[0];
     delivery.unansweredCount++;
@@ -209,7 +198,6 @@ export class SendQueue {
 
   #handleError(delivery: Delivery, attempt: Attempt, error: JonquilError): void {
     const kind = error instanceof RpcError ? error.kind : "";
-    this.#errorTimes.set(attempt.endpoint, performance.now());
     if (kind === "" || isUnavailability(error)) this.#working.delete(attempt.endpoint);
     else {
       this.#working.add(attempt.endpoint);
@@ -219,7 +207,7 @@ export class SendQueue {
     }
     if (error instanceof RpcError && FLOW_CONTROL_KINDS.includes(kind)) {
       if (attempt !== this.#attempt) return;
-      attempt.isRateLimited ||= kind === "RateLimited";
+      if (kind === "RateLimited" && !delivery.isAccepted) delivery.limitingAttempt = attempt;
       delivery.needsResend = true;
       this.#pausedUntil =
         performance.now() + Math.min(Math.max(error.retryAfterMs, MIN_RESEND_DELAY_MS), MAX_RETRY_DELAY_MS);
@@ -229,42 +217,19 @@ export class SendQueue {
     delivery.recordFailure(attempt.endpoint, error);
   }
 
-  /** Fails over instead of pausing if a removal would pass an unaccepted transaction, which another endpoint may take. */
-  #leaveRateLimitedEndpoint(retained: Slot[], now: number): void {
-    if (!this.#attempt?.isRateLimited) return;
-    const index = retained.findIndex((slot) => !slot.isRemoval && slot.submission?.isAccepted === false);
-    const removals = retained.slice(index).flatMap((slot) => (slot.isRemoval && slot.submission) || []);
-    if (index < 0 || removals.length === 0) return;
-    // A failover restarts the resend timeout, so without a confirmation none returns to a tried endpoint.
-    const excluded = new Set(this.#tried);
-    for (const [endpoint, time] of this.#errorTimes)
-      if (now - time < MIN_ERROR_AGE_MS) excluded.add(endpoint);
-    for (const endpoint of this.reader.pool.endpoints)
-      if (!excluded.has(endpoint) && !this.#probeStandby(endpoint, now)) excluded.add(endpoint);
-    if (removals.every(({ submittedAt }) => now - submittedAt < RATE_LIMIT_FAILOVER_DELAY_MS)) return;
-    if (this.reader.pool.isExhausted(excluded)) return;
-    const endpoint = this.reader.pool.selectEndpoint(excluded);
-    if (endpoint.suspendedUntil !== undefined) return;
-    // If the standby fails, the session returns instead of trying an endpoint that is excluded here.
-    for (const it of [...excluded, endpoint]) this.#tried.add(it);
-    this.#attempt = { endpoint };
-    this.#hasLeftRateLimit = true;
-    this.#pausedUntil = 0;
-  }
-
-  /** Returns whether `endpoint` has answered a probe within `MAX_PROBE_AGE_MS`. If not, starts one unless one is pending. */
-  #probeStandby(endpoint: Endpoint, now: number): boolean {
-    const answeredAt = this.#probeAnswerTimes.get(endpoint) ?? -Infinity;
-    if (now - answeredAt < MAX_PROBE_AGE_MS) return answeredAt !== Infinity;
-    this.#probeAnswerTimes.set(endpoint, Infinity);
-    endpoint.callMethod("getBlock", {}).then(
-      () => this.#probeAnswerTimes.set(endpoint, performance.now()),
-      () => {
-        this.#probeAnswerTimes.delete(endpoint);
-        this.#errorTimes.set(endpoint, performance.now());
-      },
+  /** Standbys get copies after the resend timeout, and at once if a removal would pass a rate-limited transaction. */
+  #collectCopies(retained: Slot[], sendable: [Delivery, Transaction[]][], now: number): Send[] {
+    const attempt = this.#attempt;
+    if (!attempt) return [];
+    const index = retained.findIndex(
+      ({ isRemoval, submission }) => !isRemoval && submission?.limitingAttempt === attempt,
     );
-    return false;
+    const isUrgent =
+      index >= 0 && retained.findLastIndex((slot) => slot.isRemoval && slot.submission) > index;
+    if (!isUrgent && attempt.overdueAt === undefined) return [];
+    const intervalMs = isUrgent ? URGENT_COPY_INTERVAL_MS : this.reader.settings.resendTimeoutMs;
+    this.#copySender.addStandby(attempt.endpoint, now, intervalMs);
+    return this.#copySender.collectCopies(sendable, isUrgent);
   }
 
   /** Resends the first accepted transactions that an overdue removal waits for. Only that shows that they cannot pay. */
@@ -283,47 +248,70 @@ export class SendQueue {
     }
   }
 
-  /** No confirmation of an earlier transaction restarts this timeout, because a faulty node could space those out. */
+  /**
+   * The first timeout starts the copies, and the second one is a failure of the endpoint. No confirmation of an earlier
+   * transaction restarts the first, because a faulty node could space those out.
+   */
   #checkTimeout(oldest: Delivery, now: number): void {
-    if (!this.#attempt || oldest.attempt !== this.#attempt) return;
+    const attempt = this.#attempt;
+    if (!attempt || oldest.attempt !== attempt) return;
     const waitMs = Math.min(
-      now - Math.min(oldest.sentAt, this.#attempt.expiredSentAt ?? now),
+      now - Math.max(attempt.overdueAt ?? 0, Math.min(oldest.sentAt, attempt.expiredSentAt ?? now)),
       (this.reader.verifier.estimateChainTime() - oldest.transaction.validFrom) / 1000,
     );
     if (waitMs < this.reader.settings.resendTimeoutMs * this.#timeoutFactor + this.reader.blockIntervalMs)
       return;
-    this.#attempt.endpoint.beginSuspension();
     this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
     this.#timedOutAt = now;
-    this.#endAttempt();
+    if (attempt.overdueAt === undefined && this.#copySender.addStandby(attempt.endpoint, now, Infinity)) {
+      attempt.overdueAt = now;
+    } else {
+      attempt.endpoint.beginSuspension();
+      this.#endAttempt();
+    }
+  }
+
+  #beginAttempt(endpoint: Endpoint): Attempt {
+    this.#attempt = { endpoint, startedAt: performance.now(), suspensionCount: endpoint.suspensionCount };
+    this.#pausedUntil = 0;
+    this.#copySender.removeStandbys();
+    return this.#attempt;
   }
 
   #endAttempt(): void {
-    const [now, isExhausted] = [performance.now(), this.reader.pool.isExhausted(this.#tried)];
-    // A disconnection counts too, so that `MIN_ERROR_AGE_MS` bounds the rounds without a pause.
-    if (this.#attempt && this.#hasLeftRateLimit) this.#errorTimes.set(this.#attempt.endpoint, now);
     this.#attempt = undefined;
-    this.#pausedUntil = isExhausted && !this.#hasLeftRateLimit ? now + RETRY_DELAY_MS : 0;
-    if (isExhausted) this.#hasLeftRateLimit = false;
+    this.#pausedUntil = this.reader.pool.isExhausted(this.#tried) ? performance.now() + RETRY_DELAY_MS : 0;
   }
 
   #recordConfirmation(slot: Slot, delivery: Delivery): void {
+    const [attempt, now] = [this.#attempt, performance.now()];
     this.order.recordConfirmation(slot, delivery.transaction);
     this.#expiryCount = 0;
-    this.#feesCheckedAt = performance.now();
+    this.#feesCheckedAt = now;
     // A backlog keeps its longer timeout, or an honest node would get all of it again after each short one.
     if (delivery.submittedAt > this.#timedOutAt) this.#timeoutFactor = 1;
     this.#tried.clear();
-    this.#hasLeftRateLimit = false;
-    if (!this.#attempt) return;
-    this.#tried.add(this.#attempt.endpoint);
-    this.#attempt.expiredSentAt = undefined;
+    if (!attempt) return;
+    const isOverdue = attempt.overdueAt !== undefined;
+    const standby = this.#copySender.findAcceptingEndpoint(delivery);
+    let { endpoint } = attempt;
+    if (standby && (isOverdue || !delivery.isAccepted)) {
+      if (isOverdue) endpoint.beginSuspension();
+      endpoint = standby;
+    } else if (now - attempt.startedAt > MIN_ATTEMPT_DURATION_MS) {
+      const preferred = this.reader.pool.selectEndpoint(new Set());
+      if (preferred.suspendedUntil === undefined) endpoint = preferred;
+    }
+    if (endpoint !== attempt.endpoint) this.#beginAttempt(endpoint);
+    this.#tried.add(endpoint);
+    attempt.expiredSentAt = undefined;
+    if (delivery.submittedAt > this.#timedOutAt) attempt.overdueAt = undefined;
   }
 
   #abandonBlockers(now: number): void {
     const { order } = this;
     this.#endWindows();
-    for (const [slot, reason] of order.signSkip ? iterateOverdueSlots(order, now) : [])
+    for (const [slot, reason] of order.signSkip ? iterateOverdueSlots(order, this.#copySender, now) : [])
       this.#abandonSlot(slot, reason);
     for (const [slot, reason] of iterateRefusedSlots(order, this.reader.pool.endpoints.length))
       this.#abandonSlot(slot, reason);

@@ -17,9 +17,9 @@ import type { Endpoint } from "../transport/endpoint.js";
 import { MAX_MESSAGE_BYTES } from "../transport/message-size.js";
 import { splitIntoChunks } from "../utilities.js";
 import { type ConfirmationBatch, verifyReceipts } from "../verification/confirmation.js";
-import type { Delivery } from "./delivery.js";
+import type { Delivery, Send } from "./delivery.js";
 import { ExpiryScanner } from "./expiry.js";
-import { type Send, SendQueue } from "./send-queue.js";
+import { SendQueue } from "./send-queue.js";
 import { claimFirstSubmission } from "./signing.js";
 import { type Outcome, Submission } from "./submission.js";
 
@@ -147,7 +147,8 @@ export class Submitter {
     let refusals: (RpcError | undefined)[];
     try {
       const connection = endpoint.getConnection();
-      await this.#subscribeConfirmations(connection, endpoint);
+      const subscription = this.#subscribeConfirmations(connection, endpoint);
+      if (!sends.every(({ isUrgent }) => isUrgent)) await subscription;
       isSent = !connection.closeError;
       const params = { transactions, sequence: connection.nextSequence++ };
       const results = await connection.callMethod<SendResult[]>(

@@ -1,6 +1,14 @@
 /** JSON-RPC on one WebSocket. */
 
-import { type JonquilError, NoResponseError, RpcError, toJonquilError, UnreachableError } from "../errors.js";
+import {
+  assertVerified,
+  type JonquilError,
+  NoResponseError,
+  RpcError,
+  toJonquilError,
+  UnreachableError,
+} from "../errors.js";
+import { setBounded, startTimeout } from "../utilities.js";
 import { MAX_MESSAGE_BYTES, measureMessage } from "./message-size.js";
 import type { Socket } from "./socket.js";
 
@@ -14,11 +22,17 @@ export interface Subscriber<T> {
 interface PendingCall {
   onResult(result: unknown): void;
   onError(error: JonquilError): void;
-  timer: ReturnType<typeof setTimeout>;
+  cancelTimeout(): void;
+  startedAt: number;
   requiredHeight: number;
   /** What the connection had parsed when the call began. */
   parsedBytes: number;
 }
+
+/** Twice as many as a node remembers having sent, so none that it omits has been evicted. */
+const MAX_CERTIFICATE_COUNT = 128;
+/** That of almost 6,000 signers. */
+export const MAX_CERTIFICATE_LENGTH = 1 << 19;
 
 export class Connection {
   readonly createdAt = performance.now();
@@ -30,6 +44,11 @@ export class Connection {
   readonly #subscribers = new Map<unknown, Subscriber<unknown>>();
   /** The requests that wait for the handshake. It is `undefined` afterwards. */
   #unsentRequests?: string[] = [];
+  /** The unverified certified headers by height, which the node sends once, before the first answer that needs them. */
+  readonly #certificates = new Map<number, string>();
+  #openedAt = 0;
+  /** When the node last answered the oldest call. Until then the later ones were behind it, and not late. */
+  #progressAt = -Infinity;
   #nextId = 0;
   #parsedBytes = 0;
   #isDraining = false;
@@ -37,11 +56,13 @@ export class Connection {
   constructor(
     socket: Socket,
     readonly connectTimeoutMs: number,
+    private readonly onRoundTrip: (durationMs: number) => void,
   ) {
     this.#socket = socket;
     socket.addEventListener("open", () => {
       for (const request of this.#unsentRequests ?? []) socket.send(request);
       this.#unsentRequests = undefined;
+      this.#openedAt = performance.now();
     });
     socket.addEventListener("message", ({ data }) => {
       try {
@@ -83,7 +104,12 @@ export class Connection {
         },
         onError: reject,
         parsedBytes: this.#parsedBytes,
-        timer: setTimeout(() => this.#failConnection(`${method} timed out after ${delayMs} ms`), delayMs),
+        startedAt: performance.now(),
+        cancelTimeout: startTimeout(
+          delayMs,
+          () => this.#failConnection(`${method} timed out after ${delayMs} ms`),
+          () => this.#progressAt,
+        ),
       });
       if (this.#unsentRequests) this.#unsentRequests.push(request);
       else this.#socket.send(request);
@@ -129,7 +155,7 @@ export class Connection {
     this.#socket.close();
     this.#socket.terminate?.();
     for (const call of this.#calls.values()) {
-      clearTimeout(call.timer);
+      call.cancelTimeout();
       call.onError(error);
     }
     for (const subscriber of this.#subscribers.values()) subscriber.onClose(error);
@@ -149,15 +175,32 @@ export class Connection {
       throw new NoResponseError(`over ${MAX_MESSAGE_BYTES} bytes of other messages precede a response`);
     const byteCount = measureMessage(text);
     this.#parsedBytes += byteCount;
-    const { id, result, error, params } = JSON.parse(text);
+    const { id, method, result, error, params } = JSON.parse(text);
+    if (method === "certificate") this.#storeCertificate(params);
+    for (const answer of [result?.proof && result, result?.confirmation, params?.result]) {
+      if (this.#certificates.has(answer?.height))
+        answer.certifiedHeader ??= this.#certificates.get(answer.height);
+    }
     if (params) this.#subscribers.get(params.subscription)?.onNotification(params.result, byteCount);
     const call = this.#calls.get(id);
     if (call) {
       if (error) call.onError(Object.assign(new RpcError(error), { requiredHeight: call.requiredHeight }));
       else call.onResult(result);
-      clearTimeout(call.timer);
+      call.cancelTimeout();
       this.#calls.delete(id);
+      if (call === oldestCall) this.#progressAt = performance.now();
+      this.onRoundTrip(performance.now() - Math.max(call.startedAt, this.#openedAt));
     }
     if (this.#isDraining) this.closeWhenIdle();
+  }
+
+  #storeCertificate({ height, certifiedHeader }: { height: number; certifiedHeader: unknown }): void {
+    assertVerified(
+      Number.isSafeInteger(height) &&
+        typeof certifiedHeader === "string" &&
+        certifiedHeader.length <= MAX_CERTIFICATE_LENGTH,
+      `a certificate must have a height, and at most ${MAX_CERTIFICATE_LENGTH} characters`,
+    );
+    setBounded(this.#certificates, height, certifiedHeader, MAX_CERTIFICATE_COUNT);
   }
 }

@@ -24,6 +24,10 @@ export class Endpoint {
   readonly name: string;
   /** When the next probe is due. It is `undefined` unless the endpoint is suspended. */
   suspendedUntil?: number;
+  suspensionCount = 0;
+  /** The shortest time of any call, which no queue of the client can increase. */
+  roundTripMs = Infinity;
+  answerCount = 0;
   #suspensionMs = MIN_SUSPENSION_MS;
   /** A suspension after this time starts at the minimum again. */
   #resetAt = 0;
@@ -40,6 +44,12 @@ export class Endpoint {
   constructor(address: string, settings: Settings, getVerifiedHeight: () => number) {
     this.#getVerifiedHeight = getVerifiedHeight;
     this.#url = parseEndpoint(address.trim());
+    this.#url.searchParams.set("outcomes", "false");
+    this.#url.searchParams.set("certificatesOnce", "true");
+    this.#url.searchParams.set(
+      "readTimeoutMs",
+      String(Math.ceil(BULK_TIMEOUT_FACTOR * settings.requestTimeoutMs)),
+    );
     this.name = this.#url.origin + this.#url.pathname;
     this.#settings = settings;
   }
@@ -60,7 +70,10 @@ export class Endpoint {
   #openConnection(): Connection {
     try {
       const socket = openSocket(this.#url, this.#url.protocol === "wss:" ? this.#settings : {});
-      return new Connection(socket, this.#settings.connectTimeoutMs);
+      return new Connection(socket, this.#settings.connectTimeoutMs, (durationMs) => {
+        this.roundTripMs = Math.min(this.roundTripMs, durationMs);
+        this.answerCount++;
+      });
     } catch (cause) {
       throw new UnreachableError(String(cause), { cause });
     }
@@ -128,6 +141,7 @@ export class Endpoint {
       this.#connection.closeWhenIdle();
     if (now < (this.suspendedUntil ?? 0)) return;
     if (this.suspendedUntil === undefined && now > this.#resetAt) this.#suspensionMs = MIN_SUSPENSION_MS;
+    this.suspensionCount++;
     this.suspendedUntil = now + this.#suspensionMs;
     this.#resetAt = this.suspendedUntil + MAX_SUSPENSION_MS;
     this.#suspensionMs = Math.min(2 * this.#suspensionMs, MAX_SUSPENSION_MS);
@@ -155,6 +169,5 @@ function parseEndpoint(address: string): URL {
   const url = new URL(text);
   if (url.username || url.password)
     throw new TypeError(`the URL of ${url.host} has credentials; use the authorization option`);
-  url.searchParams.set("outcomes", "false");
   return url;
 }

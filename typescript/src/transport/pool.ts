@@ -1,21 +1,51 @@
-/** Selects endpoints in order of preference, and fails over. */
+/** Selects the first healthy endpoint that is near, and fails over within the budgets of the client. */
 
-import { isFatalError, type JonquilError, NoResponseError, RpcError, UnreachableError } from "../errors.js";
+import {
+  isFatalError,
+  type JonquilError,
+  NoResponseError,
+  QueueFullError,
+  RpcError,
+  UnreachableError,
+} from "../errors.js";
 import type { Settings } from "../options.js";
-import { sleepFor } from "../utilities.js";
-import { Endpoint } from "./endpoint.js";
+import { SharedTasks, sleepFor } from "../utilities.js";
+import { ReadWindow, RetryBudget } from "./budget.js";
+import { BULK_TIMEOUT_FACTOR, Endpoint } from "./endpoint.js";
 
 /** The pause after every endpoint has failed once. */
 export const RETRY_DELAY_MS = 200;
 export const MAX_RETRY_DELAY_MS = 1000;
 const MAX_ROUND_COUNT = 3;
+/** An endpoint is distant if its round trip exceeds that of the nearest times this factor, plus `NEAR_ROUND_TRIP_MS`. */
+const DISTANCE_FACTOR = 1.5;
+const NEAR_ROUND_TRIP_MS = 25;
+/** Fewer answers may all have met a busy process. */
+const MIN_ANSWER_COUNT = 8;
+/** The interval between the measurements of one unused endpoint doubles from this, up to `MAX_SURVEY_INTERVAL_MS`. */
+const MIN_SURVEY_INTERVAL_MS = 2000;
+const MAX_SURVEY_INTERVAL_MS = 256_000;
+
+/** What a read keeps across its rounds. In each, it tries every endpoint once. */
+interface Read<T> {
+  request: (endpoint: Endpoint) => Promise<T>;
+  first?: Endpoint;
+  /** After it, the read waits for no permit or token, and begins no round. */
+  deadline: number;
+  /** Those of the latest round. */
+  errors: JonquilError[];
+}
 
 /** Tests the latest block of `endpoint`. Throws `NodeBehind` if the node lacks the highest verified block. */
 type RecencyCheck = (endpoint: Endpoint) => Promise<boolean>;
 
 export class EndpointPool {
   readonly endpoints: Endpoint[];
-  readonly #probing = new Set<Endpoint>();
+  readonly budget = new RetryBudget();
+  readonly #window = new ReadWindow();
+  readonly #probes = new SharedTasks<Endpoint, void>();
+  readonly #lagChecks = new SharedTasks<Endpoint, void>();
+  readonly #surveys = new Map<Endpoint, { dueAt: number; intervalMs: number }>();
   readonly #isCurrent: RecencyCheck;
   readonly #isStuck: RecencyCheck;
 
@@ -35,11 +65,21 @@ export class EndpointPool {
   selectEndpoint(tried: Set<Endpoint>): Endpoint {
     if (this.isExhausted(tried)) tried.clear();
     for (const endpoint of this.endpoints) {
-      if (performance.now() >= (endpoint.suspendedUntil ?? Infinity)) void this.#probeEndpoint(endpoint);
+      if (performance.now() >= (endpoint.suspendedUntil ?? Infinity)) this.#probeEndpoint(endpoint);
     }
-    const selected = this.endpoints
-      .filter((endpoint) => !tried.has(endpoint))
-      .reduce((best, next) => ((next.suspendedUntil ?? 0) < (best.suspendedUntil ?? 0) ? next : best));
+    const candidates = this.endpoints.filter((endpoint) => !tried.has(endpoint));
+    const healthy = candidates.filter(({ suspendedUntil }) => suspendedUntil === undefined);
+    const maxRoundTripMs =
+      Math.min(...healthy.map((it) => it.roundTripMs)) * DISTANCE_FACTOR + NEAR_ROUND_TRIP_MS;
+    const selected =
+      healthy.find((it) => it.answerCount < MIN_ANSWER_COUNT || it.roundTripMs <= maxRoundTripMs) ??
+      candidates.reduce((best, next) =>
+        (next.suspendedUntil ?? 0) < (best.suspendedUntil ?? 0) ? next : best,
+      );
+    const mayBeDistant =
+      selected.answerCount >= MIN_ANSWER_COUNT && selected.roundTripMs > NEAR_ROUND_TRIP_MS;
+    for (const endpoint of mayBeDistant ? healthy : healthy.slice(0, healthy.indexOf(selected)))
+      if (endpoint !== selected) this.#surveyEndpoint(endpoint);
     tried.add(selected);
     return selected;
   }
@@ -48,36 +88,64 @@ export class EndpointPool {
     return tried.size === this.endpoints.length;
   }
 
-  /** Returns the first result of `request`. After transient errors, it tries all endpoints again. */
-  async tryEndpoints<T>(request: (endpoint: Endpoint) => Promise<T>, first?: Endpoint): Promise<T> {
+  /**
+   * Returns the first result of `request`. After transient errors, it tries all endpoints again. A read that `isNested`
+   * in the verification of another uses the permit of that.
+   */
+  async tryEndpoints<T>(
+    request: (endpoint: Endpoint) => Promise<T>,
+    first?: Endpoint,
+    isNested = false,
+  ): Promise<T> {
+    const timeoutMs = BULK_TIMEOUT_FACTOR * this.settings.requestTimeoutMs;
+    const read: Read<T> = { request, first, deadline: performance.now() + timeoutMs, errors: [] };
     // For a second connection, a load balancer can select another backend. A client that can fail over does so instead.
     let canRedial = this.endpoints.length === 1;
-    for (let round = 1; ; round++) {
-      const errors: JonquilError[] = [];
-      const endpointsWithoutHeight: Endpoint[] = [];
-      for (const tried = new Set<Endpoint>(); !this.isExhausted(tried);) {
-        const endpoint = first && tried.size === 0 ? first : this.selectEndpoint(tried);
-        tried.add(endpoint);
-        try {
-          const result = await request(endpoint);
-          // The block may have committed after their refusals, so each is asked again in the background.
-          for (const source of endpointsWithoutHeight) this.#suspendIfBehind(source).catch(() => {});
-          return result;
-        } catch (cause) {
-          if (isFatalError(cause)) throw cause;
-          const error = endpoint.reportError(cause);
-          errors.push(error);
-          if (endpoint.lacksFutureHeight(error)) endpointsWithoutHeight.push(endpoint);
-        }
-      }
-      await Promise.all(endpointsWithoutHeight.map((endpoint) => this.#suspendIfBehind(endpoint)));
-      let delayMs = Math.min(...errors.map(getRetryDelay));
-      if (canRedial && errors[0] instanceof UnreachableError) [canRedial, delayMs] = [false, RETRY_DELAY_MS];
-      if (round === MAX_ROUND_COUNT || delayMs === Infinity) {
-        throw errors.find((error) => !(error instanceof UnreachableError)) ?? errors[0];
-      }
+    for (let round = 1, hasToken = false; round <= MAX_ROUND_COUNT; round++, hasToken = true) {
+      if (hasToken && !(await this.budget.waitForToken(read.deadline))) break;
+      const runRound = () => this.#runRound(read, hasToken);
+      const result = await (isNested ? runRound() : this.#window.runRead(runRound, read.deadline));
+      if (result) return result.value;
+      let delayMs = Math.min(...read.errors.map(getRetryDelay));
+      if (canRedial && read.errors[0] instanceof UnreachableError)
+        [canRedial, delayMs] = [false, RETRY_DELAY_MS];
+      if (round === MAX_ROUND_COUNT || result === undefined || performance.now() + delayMs > read.deadline)
+        break;
       await sleepFor(delayMs);
     }
+    throw (
+      read.errors.find((error) => !(error instanceof UnreachableError)) ??
+      read.errors[0] ??
+      new QueueFullError(`the read has waited behind others for ${timeoutMs} ms; read less at a time`)
+    );
+  }
+
+  /** Returns `null` if no endpoint has a result. */
+  async #runRound<T>(read: Read<T>, hasToken: boolean): Promise<{ value: T } | null> {
+    const endpointsWithoutHeight: Endpoint[] = [];
+    read.errors = [];
+    for (const tried = new Set<Endpoint>(); !this.isExhausted(tried);) {
+      // An overload causes only transient errors, so the calls after others need no token.
+      const lastError = read.errors.at(-1);
+      if (lastError) hasToken = getRetryDelay(lastError) < Infinity;
+      if (lastError && hasToken && !(await this.budget.waitForToken(read.deadline))) break;
+      const endpoint = read.first && tried.size === 0 ? read.first : this.selectEndpoint(tried);
+      tried.add(endpoint);
+      try {
+        const value = await read.request(endpoint);
+        this.budget.recordSuccess(hasToken);
+        // The block may have committed after their refusals, so each is asked again in the background.
+        for (const source of endpointsWithoutHeight) this.#suspendIfBehind(source).catch(() => {});
+        return { value };
+      } catch (cause) {
+        if (isFatalError(cause)) throw cause;
+        const error = endpoint.reportError(cause);
+        read.errors.push(error);
+        if (endpoint.lacksFutureHeight(error)) endpointsWithoutHeight.push(endpoint);
+      }
+    }
+    await Promise.all(endpointsWithoutHeight.map((endpoint) => this.#suspendIfBehind(endpoint)));
+    return null;
   }
 
   /** Asks all endpoints at once. Returns the first result other than `undefined`, or else waits for all. */
@@ -93,26 +161,39 @@ export class EndpointPool {
   }
 
   /** Behind a load balancer, no other endpoint need prove a height that the present backend lacks. */
-  async #suspendIfBehind(endpoint: Endpoint): Promise<void> {
-    try {
-      if (await this.#isStuck(endpoint)) endpoint.beginSuspension();
-    } catch (error) {
-      if (isFatalError(error)) throw error;
-      endpoint.reportError(error);
-    }
+  #suspendIfBehind(endpoint: Endpoint): Promise<void> {
+    return this.#lagChecks.joinTask(endpoint, async () => {
+      try {
+        if (this.budget.takeSpareTokens(1) && (await this.#isStuck(endpoint))) endpoint.beginSuspension();
+      } catch (error) {
+        if (isFatalError(error)) throw error;
+        endpoint.reportError(error);
+      }
+    });
   }
 
   /** Runs in the background, so that no request waits for a node that is still down. */
-  async #probeEndpoint(endpoint: Endpoint): Promise<void> {
-    if (this.#probing.has(endpoint)) return;
-    this.#probing.add(endpoint);
-    if (await this.#isCurrent(endpoint).catch(() => false)) endpoint.suspendedUntil = undefined;
-    else endpoint.beginSuspension();
-    this.#probing.delete(endpoint);
+  #probeEndpoint(endpoint: Endpoint): void {
+    void this.#probes.joinTask(endpoint, async () => {
+      this.budget.chargeTokens(1);
+      const { suspensionCount } = endpoint;
+      if (!(await this.#isCurrent(endpoint).catch(() => false))) endpoint.beginSuspension();
+      else if (endpoint.suspensionCount === suspensionCount) endpoint.suspendedUntil = undefined;
+    });
+  }
+
+  /** Measures the round trip of an endpoint that gets no calls. */
+  #surveyEndpoint(endpoint: Endpoint): void {
+    const { dueAt = 0, intervalMs = MIN_SURVEY_INTERVAL_MS } = this.#surveys.get(endpoint) ?? {};
+    if (performance.now() < dueAt || !this.budget.takeSpareTokens(0)) return;
+    const nextIntervalMs = Math.min(2 * intervalMs, MAX_SURVEY_INTERVAL_MS);
+    this.#surveys.set(endpoint, { dueAt: performance.now() + intervalMs, intervalMs: nextIntervalMs });
+    this.#probeEndpoint(endpoint);
   }
 
   close(): void {
     for (const endpoint of this.endpoints) endpoint.close();
+    this.budget.releaseWaiters();
   }
 }
 

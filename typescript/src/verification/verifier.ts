@@ -17,10 +17,11 @@ import {
   toBlockHeader,
 } from "../formats/consensus.js";
 import { type ChangeProof, changeProofCoder } from "../formats/validators.js";
+import { MAX_CERTIFICATE_LENGTH } from "../transport/connection.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import type { EndpointPool } from "../transport/pool.js";
 import { EndpointTurns } from "../transport/turns.js";
-import { listRange, setBounded } from "../utilities.js";
+import { listRange, SharedTasks, setBounded } from "../utilities.js";
 import {
   blockProofCoder,
   computeBlockLeaf,
@@ -43,6 +44,7 @@ export interface CertifiedAnswer {
 }
 
 const MAX_CACHED_HEADERS = 4096;
+const MAX_RECENT_ANSWERS = 16;
 const MAX_CACHED_BLOCK_PROOFS = 256;
 
 export class Verifier {
@@ -59,7 +61,9 @@ export class Verifier {
   readonly #headers = new Map<number, BlockHeader>();
   readonly #blockProofs = new Map<string, Promise<ProvenLeaves>>();
   /** Lets concurrent answers of one endpoint share the verification of a certificate. */
-  readonly #verifications = new Map<string, Promise<BlockHeader>>();
+  readonly #verifications = new SharedTasks<string, BlockHeader>();
+  /** The recent answers by height, whose repetitions need no decoding. */
+  readonly #recentAnswers = new Map<number, { certifiedHeader: string; header: BlockHeader }>();
   readonly #pool: EndpointPool;
   readonly #changeTurns: EndpointTurns;
   readonly #blockProofTurns: EndpointTurns;
@@ -85,15 +89,19 @@ export class Verifier {
     source: Endpoint,
     minHeight = 0,
   ): Promise<BlockHeader> {
-    const key = `${source.name} ${certifiedHeader}`;
-    let verification = this.#verifications.get(key);
-    if (!verification) {
-      const certified = certifiedHeaderCoder.decode(decodeBase64(certifiedHeader));
-      verification = this.#verifyCertified(certified, source).finally(() => this.#verifications.delete(key));
-      this.#verifications.set(key, verification);
-    }
-    const header = await verification;
+    const recent = this.#recentAnswers.get(height);
+    const isKnown =
+      recent &&
+      recent.certifiedHeader === certifiedHeader &&
+      hasSameDecision(recent.header, this.#headers.get(height));
+    const header = isKnown
+      ? recent.header
+      : await this.#verifications.joinTask(`${source.name} ${certifiedHeader}`, () =>
+          this.#verifyCertified(certifiedHeaderCoder.decode(decodeBase64(certifiedHeader)), source),
+        );
     assertVerified(header.height === height, `expected height ${height}, found ${header.height}`);
+    if (certifiedHeader.length <= MAX_CERTIFICATE_LENGTH)
+      setBounded(this.#recentAnswers, height, { certifiedHeader, header }, MAX_RECENT_ANSWERS);
     assertVerified(
       height >= minHeight,
       `the answer is at height ${height}, below the minimum height ${minHeight}`,
@@ -245,7 +253,7 @@ export class Verifier {
       assertVerified(isComplete, "the block proof omits a requested height");
       return proven;
     };
-    return this.#blockProofTurns.runStep((first) => this.#pool.tryEndpoints(fetchProof, first));
+    return this.#blockProofTurns.runStep((first) => this.#pool.tryEndpoints(fetchProof, first, true));
   }
 }
 

@@ -5,6 +5,15 @@ export async function waitUntil(condition) {
   while (!(await condition())) await sleepFor(20);
 }
 
+/** `Promise.withResolvers` needs Node.js 22. */
+export function createDeferred() {
+  let resolve;
+  const promise = new Promise((resolvePromise) => {
+    resolve = resolvePromise;
+  });
+  return { promise, resolve };
+}
+
 export function buildTransfer(key, amount = 1n) {
   return { op: "transfer", to: key.address, asset: 0, amount };
 }

@@ -11,6 +11,8 @@ export function buildRpcError(name, retry = "later", retryAfterMs = undefined) {
 
 class MockNode {
   calls = [];
+  /** The request target of each connection. */
+  urls = [];
   /** Takes a transaction, and returns an item of `sendTransactions` to answer without executing it. */
   interceptTransaction = () => undefined;
 
@@ -103,9 +105,10 @@ class MockNode {
 export async function startNode(chain, overrides = {}) {
   const node = new MockNode(chain, overrides);
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
-  server.on("connection", (socket) =>
-    socket.on("message", (text) => node.handleCall(socket, JSON.parse(text))).on("error", () => {}),
-  );
+  server.on("connection", (socket, { url }) => {
+    node.urls.push(url);
+    socket.on("message", (text) => node.handleCall(socket, JSON.parse(text))).on("error", () => {});
+  });
   onTestFinished(() => server.close());
   await once(server, "listening");
   return Object.assign(node, { endpoint: `127.0.0.1:${server.address().port}` });

@@ -129,6 +129,17 @@ test("a fast clock is verified once, and its transactions are confirmed", async 
   expect((await client.submitTransaction(transaction)).status).toBe("confirmed");
 });
 
+test("the verification of a fast clock does not wait for a suspended endpoint", async () => {
+  const frozen = await startNode(chain, {
+    getStatus: (_, { socket }) => socket.terminate(),
+    getBlock: () => new Promise(() => {}),
+  });
+  const client = createClient([frozen, await startAdvancingNode()]);
+  await client.getStatus();
+  advanceClock(7000);
+  expect(await client.getTime()).toBeLessThan(Date.now() * 1000);
+});
+
 test("an outdated node that reveals its blocks one by one sets no signing time", async () => {
   const blocks = [1, 2, 3, 4, 5].map(() => chain.commitBlock());
   const outdated = await startNode(chain, { getBlock: () => (blocks.shift() ?? chain.blocks[6]).answer });

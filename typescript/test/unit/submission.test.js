@@ -4,7 +4,7 @@ import { setTimeout as sleepFor } from "node:timers/promises";
 import { beforeEach, describe, expect, test, vi } from "vitest";
 import { ClientClosedError, signUnordered, Transaction } from "../../dist/index.js";
 import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.js";
-import { waitUntil } from "../support/helpers.js";
+import { createDeferred, waitUntil } from "../support/helpers.js";
 import { MockChain } from "../support/mock-chain.js";
 import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
 import {
@@ -117,143 +117,130 @@ describe("a rate limit before a cancel", () => {
     advanceMonotonicClock = mockMonotonicClock(true);
   });
 
-  test("moves the session to an endpoint with capacity", async () => {
-    const nodes = [await startLimitedNode(), await startLimitedNode(), await startNode(chain)];
-    const outcomes = await submitOperations(createClient(nodes), [transfer, cancel]);
-    // The clock is frozen below 400 ms, so no timeout causes the failover.
-    advanceMonotonicClock(250);
-    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
-    expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
-  });
+  const MEMPOOL_FULL = { error: buildRpcError("MempoolFull") };
+  const withholdAnswer = () => new Promise(() => {});
+  const listSendCounts = (nodes) => nodes.map((node) => node.countCalls("sendTransactions"));
 
-  test("causes one send to each endpoint if all limit the rate, and the cancel then passes", async () => {
-    const nodes = [await startLimitedNode(), await startLimitedNode()];
-    const outcomes = await submitOperations(createClient(nodes), [transfer, cancel]);
-    advanceMonotonicClock(250);
-    await waitUntil(() => nodes[1].countCalls("sendTransactions") > 0);
+  /** Waits for `expectedCounts` calls of `sendTransactions`, and checks that the next flushes add none. */
+  async function expectSendCounts(nodes, expectedCounts) {
+    await waitUntil(() => listSendCounts(nodes).every((count, index) => count >= expectedCounts[index]));
     await sleepFor(200);
-    expect(nodes.map((node) => node.countCalls("sendTransactions"))).toEqual([1, 1]);
-    const timer = setInterval(() => advanceMonotonicClock(500), 50);
-    expect(await listStatuses(outcomes).finally(() => clearInterval(timer))).toEqual([
-      "expired",
-      "confirmed",
-    ]);
-  });
-
-  /** The limit ends after `durationMs`, and the standby answers at most `getBlock`. Waits for a commit or a failover. */
-  async function submitDuringRateLimit(durationMs, { answersProbe = false } = {}) {
-    const limited = await startLimitedNode();
-    const withholdAnswer = () => new Promise(() => {});
-    const standby = await startNode(chain, {
-      getBlock: answersProbe ? undefined : withholdAnswer,
-      subscribeConfirmations: withholdAnswer,
-    });
-    const client = createClient([limited, standby]);
-    await submitOperations(client, [transfer, cancel]);
-    await waitUntil(() => limited.countCalls("sendTransactions") > 0);
-    if (answersProbe) await waitUntil(() => standby.countCalls("getBlock") > 0);
-    // This answer follows the refusal and any answer of the standby, so the pause has begun.
-    await client.getBlock();
-    limited.interceptTransaction = () => undefined;
-    advanceMonotonicClock(durationMs);
-    await waitUntil(
-      () => listExecutedOperations().length > 0 || standby.countCalls("subscribeConfirmations"),
-    );
+    expect(listSendCounts(nodes)).toEqual(expectedCounts);
   }
 
-  test.each([150, 300])(
-    "expires no payment at a silent standby if it ends after %i ms",
-    async (durationMs) => {
-      await submitDuringRateLimit(durationMs);
+  const startStandby = {
+    silent: () =>
+      startNode(chain, { subscribeConfirmations: withholdAnswer, sendTransactions: withholdAnswer }),
+    dropping: () =>
+      startNode(chain, { sendTransactions: ({ transactions }) => transactions.map(() => PENDING) }),
+    stalled: () => startInterceptingNode(() => ({ error: buildRpcError("ChainStalled") })),
+    refusing: () => startInterceptingNode(() => INVALID),
+    limited: startLimitedNode,
+    disconnecting: () => startNode(chain, { sendTransactions: (_, { socket }) => socket.close() }),
+  };
+  const FAULTY_STANDBYS = [
+    ...Object.keys(startStandby).map((name) => [[name]]),
+    [["refusing", "refusing"]],
+    [["refusing", "silent"]],
+    [["silent", "dropping"]],
+  ];
+
+  /** Advances the clock by 100 ms until each of `standbys` has a copy, which is at most once for each. */
+  async function waitForCopies(standbys) {
+    for (const [index, standby] of standbys.entries()) {
+      if (index > 0 && standby.countCalls("sendTransactions") === 0) advanceMonotonicClock(100);
+      await waitUntil(() => standby.countCalls("sendTransactions") > 0);
+    }
+  }
+
+  test.each([[[]], ...FAULTY_STANDBYS])(
+    "moves the session past the standbys %j to one with capacity",
+    async (names) => {
+      const standbys = [
+        ...(await Promise.all(names.map((name) => startStandby[name]()))),
+        await startNode(chain),
+      ];
+      const limited = await startLimitedNode();
+      const client = createClient([limited, ...standbys]);
+      // The clock is frozen below 400 ms, so no timeout causes the failover.
+      const outcomes = await submitOperations(client, [transfer, cancel]);
+      await waitForCopies(standbys);
+      expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
       expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
     },
   );
 
-  test("expires no payment at a slow standby if it ends after 150 ms", async () => {
-    await submitDuringRateLimit(150, { answersProbe: true });
-    expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
+  test.each(["limited", "refusing"])(
+    "uses a third endpoint that takes 450 ms, behind a %s one",
+    async (name) => {
+      const { promise: delay, resolve: endDelay } = createDeferred();
+      const delayCall = (method) =>
+        async function (...args) {
+          await delay;
+          return this[method](...args);
+        };
+      const methods = ["getBlock", "subscribeConfirmations", "sendTransactions"];
+      const third = await startNode(chain, Object.fromEntries(methods.map((it) => [it, delayCall(it)])));
+      const nodes = [await startLimitedNode(), await startStandby[name](), third];
+      const client = createClient(nodes);
+      const session = client.openSession(key);
+      const outcomes = await submitOperations(client, [transfer, cancel], { session });
+      await waitUntil(() => third.countCalls("sendTransactions") > 0);
+      advanceMonotonicClock(450);
+      await expectSendCounts(nodes, [2, 1, 1]);
+      endDelay();
+      expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+      // The session stays there, and a payment without a cancel gets no copy.
+      expect((await session.submitOperation(transfer)).status).toBe("confirmed");
+      expect(listSendCounts(nodes).slice(0, 2)).toEqual([2, 1]);
+    },
+  );
+
+  describe.each([150, 300, 390])("that ends after %i ms", (durationMs) => {
+    test.each(FAULTY_STANDBYS)(
+      "expires no payment and delays no cancel beside the standbys %j",
+      async (names) => {
+        const limited = await startLimitedNode();
+        const standbys = await Promise.all(names.map((name) => startStandby[name]()));
+        const client = createClient([limited, ...standbys]);
+        const outcomes = await submitOperations(client, [transfer, cancel]);
+        const startedAt = performance.now();
+        await waitForCopies(standbys);
+        // This answer follows any refusal of a resend, so the last pause has begun.
+        await sleepFor(100).then(() => client.getStatus());
+        limited.interceptTransaction = () => undefined;
+        advanceMonotonicClock(startedAt + durationMs + 1 - performance.now());
+        expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+        expect(listSendCounts(standbys)).toEqual(standbys.map(() => 1));
+      },
+    );
   });
-
-  // Known issue: an answered probe does not show that the standby accepts the payments in time.
-  test.fails("expires no payment at a slow standby if it ends after 300 ms", async () => {
-    await submitDuringRateLimit(300, { answersProbe: true });
-    expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
-  });
-
-  // Known issue: the session stays at a standby that has answered `pending` until the resend timeout.
-  test.fails("delays no cancel at a standby that drops transactions", async () => {
-    const nodes = [await startLimitedNode(), await startInterceptingNode(() => PENDING)];
-    nodes[1].checkSessionRule = () => undefined;
-    await submitOperations(createClient(nodes), [transfer, cancel]);
-    advanceMonotonicClock(250);
-    await waitUntil(() => nodes[1].countCalls("sendTransactions") > 0);
-    nodes[0].interceptTransaction = () => undefined;
-    advanceMonotonicClock(140);
-    await sleepFor(200);
-    expect(listExecutedOperations()).toEqual(["transfer", "cancel"]);
-  });
-
-  const MEMPOOL_FULL = { error: buildRpcError("MempoolFull") };
-
-  /** Waits for `expectedCounts` calls of `sendTransactions`, and checks that the next flushes add none. */
-  async function expectSendCounts(nodes, expectedCounts) {
-    const listCounts = () => nodes.map((node) => node.countCalls("sendTransactions"));
-    await waitUntil(() => listCounts().every((count, index) => count >= expectedCounts[index]));
-    await sleepFor(200);
-    expect(listCounts()).toEqual(expectedCounts);
-  }
 
   test.each([
-    ["a stalled standby", [{ error: buildRpcError("ChainStalled") }]],
-    ["a refusing standby", [INVALID]],
-    ["two refusing standbys", [INVALID, INVALID]],
-  ])("returns without a pause from %s", async (_, refusals) => {
-    const limited = await startLimitedNode();
-    const startStandby = (refusal) =>
-      startInterceptingNode(() => {
-        limited.interceptTransaction = () => undefined;
-        return refusal;
-      });
-    const client = createClient([limited, ...(await Promise.all(refusals.map(startStandby)))]);
-    const outcomes = await submitOperations(client, [transfer, cancel]);
-    advanceMonotonicClock(250);
-    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
-  });
+    ["limited", 401],
+    ["refusing", 401],
+    ["disconnecting", 401],
+    ["silent", 1001],
+    ["dropping", 1001],
+  ])(
+    "that lasts causes one copy to a %s standby, and the cancel passes after %i ms",
+    async (name, waitMs) => {
+      const nodes = [await startLimitedNode(), await startStandby[name]()];
+      const outcomes = await submitOperations(createClient(nodes), [transfer, cancel]);
+      await expectSendCounts(nodes, [1, 1]);
+      advanceMonotonicClock(waitMs - 51);
+      await expectSendCounts(nodes, [2, 1]);
+      advanceMonotonicClock(51);
+      expect(await listStatuses(outcomes)).toEqual(["expired", "confirmed"]);
+    },
+  );
 
-  test("returns from a refusing standby without trying a silent one", async () => {
-    const limited = await startLimitedNode();
-    const refusing = await startInterceptingNode(() => {
-      limited.interceptTransaction = () => undefined;
-      return INVALID;
-    });
-    const withholdAnswer = () => new Promise(() => {});
-    const silent = await startNode(chain, { getBlock: withholdAnswer, sendTransactions: withholdAnswer });
-    const outcomes = await submitOperations(createClient([limited, refusing, silent]), [transfer, cancel]);
-    advanceMonotonicClock(250);
-    await expectSendCounts([limited, refusing, silent], [2, 1, 0]);
-    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
-  });
-
-  test.each(["refuses", "disconnects"])("causes no resend loop if the standby %s", async (fault) => {
-    const sendTransactions = ({ transactions }, { socket }) => {
-      if (fault === "disconnects") setImmediate(() => socket.close());
-      return transactions.map(() => (fault === "refuses" ? MEMPOOL_FULL : PENDING));
-    };
-    const nodes = [await startLimitedNode(), await startNode(chain, { sendTransactions })];
+  test("omits no pause if all endpoints then refuse", async () => {
+    const nodes = [await startLimitedNode(), await startInterceptingNode(() => MEMPOOL_FULL)];
     await submitOperations(createClient(nodes), [transfer, cancel]);
-    advanceMonotonicClock(250);
-    await expectSendCounts(nodes, [2, 1]);
-  });
-
-  test("omits only one pause if all endpoints then refuse", async () => {
-    const nodes = [await startLimitedNode()];
-    const refuseTransaction = () => {
-      nodes[0].interceptTransaction = () => MEMPOOL_FULL;
-      return MEMPOOL_FULL;
-    };
-    nodes.push(await startInterceptingNode(refuseTransaction));
-    await submitOperations(createClient(nodes), [transfer, cancel]);
-    advanceMonotonicClock(250);
+    await expectSendCounts(nodes, [1, 1]);
+    nodes[0].interceptTransaction = () => MEMPOOL_FULL;
+    advanceMonotonicClock(100);
     await expectSendCounts(nodes, [2, 2]);
   });
 
@@ -261,58 +248,21 @@ describe("a rate limit before a cancel", () => {
     const nodes = [await startLimitedNode(), await startNode(chain)];
     const client = createClient(nodes);
     const session = client.openSession(key);
-    const outcomes = await submitOperations(client, [transfer, cancel], { session });
-    advanceMonotonicClock(250);
-    await Promise.all(outcomes);
+    await Promise.all(await submitOperations(client, [transfer, cancel], { session }));
     for (const node of nodes) node.interceptTransaction = () => MEMPOOL_FULL;
     await submitOperations(client, [transfer], { session });
     await expectSendCounts(nodes, [2, 2]);
   });
 
-  test("causes one probe of a silent standby", async () => {
-    const nodes = [
-      await startLimitedNode(),
-      await startNode(chain, { getBlock: () => new Promise(() => {}) }),
-    ];
+  test("causes copies to at most three silent standbys", async () => {
+    const nodes = [await startLimitedNode(), ...(await Promise.all([1, 2, 3, 4].map(startStandby.silent)))];
     await submitOperations(createClient(nodes), [transfer, cancel]);
-    advanceMonotonicClock(250);
-    await waitUntil(() => nodes[1].countCalls("getBlock") > 0);
-    await expectSendCounts(nodes, [1, 0]);
-    expect(nodes[1].countCalls("getBlock")).toBe(1);
+    await waitForCopies(nodes.slice(1, 4));
+    advanceMonotonicClock(150);
+    await expectSendCounts(nodes.slice(1), [1, 1, 1, 0]);
   });
 
-  test("causes no failover to a standby whose probe is outdated", async () => {
-    const [limited, standby] = [await startLimitedNode(), await startNode(chain)];
-    const client = createClient([limited, standby]);
-    const session = client.openSession(key);
-    const outcomes = await submitOperations(client, [transfer, cancel], { session });
-    await waitUntil(() => standby.countCalls("getBlock") > 0);
-    limited.interceptTransaction = () => undefined;
-    advanceMonotonicClock(100);
-    await Promise.all(outcomes);
-    advanceMonotonicClock(1000);
-    standby.overrides.getBlock = () => new Promise(() => {});
-    limited.interceptTransaction = () => RATE_LIMITED;
-    await submitOperations(client, [transfer, cancel], { session });
-    advanceMonotonicClock(250);
-    await expectSendCounts([limited, standby], [3, 0]);
-  });
-
-  test("causes no failover to an endpoint that was tried since the last confirmation", async () => {
-    const nodes = [await startInterceptingNode(() => MEMPOOL_FULL), await startLimitedNode()];
-    nodes.push(await startNode(chain, { getBlock: () => new Promise(() => {}) }));
-    const client = createClient(nodes);
-    const session = client.openSession(key);
-    await submitOperations(client, [transfer], { session });
-    await waitUntil(() => nodes[1].countCalls("sendTransactions") > 0);
-    advanceMonotonicClock(1000);
-    await submitOperations(client, [cancel], { session });
-    advanceMonotonicClock(250);
-    await waitUntil(() => nodes[2].countCalls("getBlock") > 0);
-    await expectSendCounts([nodes[0]], [1]);
-  });
-
-  test("causes no failover to a suspended endpoint", async () => {
+  test("causes no copy to a suspended endpoint", async () => {
     const getBlock = () => Promise.reject(buildRpcError("ChainStalled"));
     const nodes = [await startNode(chain, { getBlock }), await startLimitedNode()];
     const client = createClient(nodes);
@@ -322,6 +272,69 @@ describe("a rate limit before a cancel", () => {
     await submitOperations(client, [transfer, cancel]);
     advanceMonotonicClock(250);
     await expectSendCounts(nodes, [0, 1]);
+  });
+});
+
+describe("the active endpoint", () => {
+  /** Returns a node that accepts every transaction, and commits those so far at `commitPending`. */
+  async function startBackloggedNode() {
+    const calls = [];
+    const node = await startNode(chain, {
+      sendTransactions(params, context) {
+        calls.push([params, context]);
+        return params.transactions.map(() => PENDING);
+      },
+    });
+    const commitPending = () => calls.splice(0).map((call) => node.sendTransactions(...call));
+    return Object.assign(node, { commitPending });
+  }
+
+  test("loses no accepted payment to a standby that calls its copy invalid", async () => {
+    const advanceMonotonicClock = mockMonotonicClock(true);
+    const [active, faulty] = [await startBackloggedNode(), await startInterceptingNode(() => INVALID)];
+    const client = createClient([active, faulty], { resendTimeoutMs: 1000 });
+    const session = client.openSession(key);
+    const outcomes = await submitOperations(client, [transfer], { session });
+    await waitUntil(() => active.countCalls("sendTransactions") > 0);
+    await client.getStatus();
+    advanceMonotonicClock(1100);
+    await waitUntil(() => faulty.countCalls("sendTransactions") > 0);
+    outcomes.push(...(await submitOperations(client, [cancel], { session })));
+    await waitUntil(() => active.countCalls("sendTransactions") > 1);
+    advanceMonotonicClock(500);
+    await sleepFor(200);
+    expect(faulty.countCalls("sendTransactions")).toBe(1);
+    active.commitPending();
+    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+  });
+
+  test("is left at once by every session when it says that it is behind", async () => {
+    mockMonotonicClock(true);
+    const behind = await startBackloggedNode();
+    const client = createClient([behind, await startNode(chain)]);
+    const accepted = client.openSession(key).submitOperation(transfer);
+    await waitUntil(() => behind.countCalls("sendTransactions") > 0);
+    behind.overrides.sendTransactions = () => [{ error: buildRpcError("NodeBehind") }];
+    const refused = client.openSession(key).submitOperation(transfer);
+    expect(await listStatuses([accepted, refused])).toEqual(["confirmed", "confirmed"]);
+  });
+
+  test("of a busy session is the preferred one again once that has recovered", async () => {
+    const advanceMonotonicClock = mockMonotonicClock(true);
+    const preferred = await startInterceptingNode(() => ({ error: buildRpcError("NodeBehind") }));
+    const client = createClient([preferred, await startNode(chain)], { maxBlockAgeMs: 1e6 });
+    const session = client.openSession(key);
+    // The next transaction is signed before each confirmation, so the session is never idle.
+    let next = await session.signOperation(transfer);
+    for (let index = 0; index < 8; index++) {
+      const transaction = next;
+      next = await session.signOperation(transfer);
+      await client.submitTransaction(transaction);
+      preferred.interceptTransaction = () => undefined;
+      advanceMonotonicClock(2000);
+      await sleepFor(50).then(() => client.getStatus());
+    }
+    expect(preferred.countCalls("sendTransactions")).toBeGreaterThan(1);
   });
 });
 

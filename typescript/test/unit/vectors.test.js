@@ -2,6 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { beforeEach, describe, expect, test } from "vitest";
+import { ChainClock } from "../../dist/clock.js";
 import { toBlockHeader } from "../../dist/formats/consensus.js";
 import { decodeCharges, decodeMarketEvents, decodeOrderEnds } from "../../dist/formats/events.js";
 import { encodePayload } from "../../dist/formats/payload.js";
@@ -317,6 +318,23 @@ describe("execution.json", () => {
       "replaced",
     ]);
   });
+});
+
+test.each(readVectors("clock").programs)("clock.json: $name", ({ steps }) => {
+  const clock = new ChainClock();
+  for (const step of steps) {
+    if (step.action === "header") clock.recordHeader(step.blockTime, step.monotonic);
+    else if (step.action === "progress") clock.recordProgress(step);
+    else if (step.action === "signWithoutClient")
+      expect({ time: step.systemTime, validFrom: clock.reserveValidFrom(step, false) }).toEqual(
+        step.expected,
+      );
+    else if (!clock.isVerified(step)) expect(null).toBe(step.expected);
+    else
+      expect({ time: clock.computeTime(step), validFrom: clock.reserveValidFrom(step, true) }).toEqual(
+        step.expected,
+      );
+  }
 });
 
 describe("abandonment", () => {

@@ -1,0 +1,49 @@
+# Bounded recovery in the TypeScript client
+
+## Problem
+
+A read had no deadline and no limit in flight. Its timeout closed the connection, which failed every other read on it, and each of those tried all endpoints three times. Every answer had a certificate, and every outdated read polled all endpoints.
+So a pause of the client itself suspended its nearest endpoint, and moved a backlog with its retries to distant ones.
+
+## Design
+
+- **A window of reads** (`transport/budget.ts`): 32 to 1,024 in flight, the observed throughput times 1.25 baseline latencies plus 50 ms. The baseline is the latency with at most 32 in flight, so a distant or slow endpoint gets a large window, and a full link a small one.
+- **The newest waiting read goes first,** and every eighth permit goes to the oldest. A backlog then uses only the spare capacity, and no read is refused before its deadline.
+- **One token bucket** of 256. A success adds 0.1, and time adds 10 a second. A successful retry gets its token back. Optional probes need a bucket that is half full.
+- **A timeout counts from the last answer to an earlier call,** and restarts after a pause of the process, three times at most. Only then does it close the connection.
+- **`certificatesOnce`,** and no decoding of a header that was just verified.
+- **The first endpoint that is not distant,** by the shortest round trip ever seen, which no queue can increase.
+
+## Bounds
+
+`T` is `requestTimeoutMs`, and `n` the number of endpoints.
+
+| Kind | Bound |
+|---|---|
+| First call of a read | One permit of the window, which it awaits for at most `8 T`, its deadline |
+| Failover or further round after a timeout, a disconnection or `retry: later` | One token, which it awaits until the deadline. At most three rounds, and none begins after the deadline |
+| Failover after another error, or a failed handshake | No token, as no overload causes it. At most `n - 1` per round |
+| Extension of a timeout | Three, each of at most the timeout |
+| Repetition of an outdated read | One, and only after a later block was proven |
+| Poll of all tips after an outdated read, or by a lagging stream | One at a time, and one open call per endpoint. `n` spare tokens, or else one poll per `max(1 s, n × 100 ms)` |
+| Probe of a suspended endpoint | One at a time, at intervals that double from 1 to 64 s. Charged, but never withheld |
+| Measurement of an unused endpoint | The same probe, with a spare token, at intervals that double from 2 to 256 s. None while the first healthy endpoint is within 25 ms |
+| Check of a node that lacks a future height | One at a time per endpoint, with a spare token. At most four calls |
+| Trial connection to a load balancer; replacement of a connection | At intervals that double from 1 to 64 s; once a second |
+| Poll of the signing clock | One at a time, only while a signing waits: one call to each endpoint, and then one each per 200 ms for `T` plus two block intervals |
+| Lookup that finds nothing | One further call to each endpoint, and two more after a timeout. No lag is needed for it, so it takes no token |
+| Hedge of a scan or proof loop (`turns.ts`) | One further endpoint per `2 T`, which doubles to `8 T`. Its calls are reads, except one loop of change proofs per endpoint |
+| Poll for the block time of submissions; for the parent block of streams | One read per 100 ms each, for the whole client |
+| `getHeightAtTime` of a past time | One read per 100 ms for each such call, for at most 16 s |
+| Resubscription of a stream | Once to each endpoint, and then a pause that doubles from 200 ms to 1 s, until `streamTimeoutMs`. An update resets it |
+| Snapshot of a book | One read per 200 ms, until `streamTimeoutMs` |
+| Resend after `RateLimited` or `PredecessorMissing` | After 50 ms to 1 s, as the node asks. At most 4,096 transactions of a session |
+| Resend after a failure | Once to each endpoint, and then a pause of 200 ms, until the refusal or the end of the window |
+| [Copy to a standby](typescript-copies.md) | Each transaction once to each of at most three. A further standby per `resendTimeoutMs`, or per 100 ms before a cancel, or after a failure, which excludes that one for 1 s |
+| Failover without a confirmation | After two timeouts, which double from `resendTimeoutMs` to eight times that |
+| Return of a busy session to the preferred endpoint | Once per 5 s |
+| Fee check before a waiting cancel | 64 transactions per 100 ms, block interval or quarter of the cancel's age, whichever is longest |
+| Repeated signing of a skip | After 200 ms, doubling, until the window ends |
+| Expiry scan | One for the client, with 16 reads at a time and a pause of 200 ms. It keeps the newest 262,144 IDs. Three lookups per transaction and `expiryTimeoutMs` if it fails |
+
+Resends and resubscriptions take no tokens: a cancel must not wait behind the retries of reads, and 2,000 streams would need 200 s of tokens after an outage.

@@ -1,0 +1,129 @@
+/** The two limits that keep a client from prolonging its own overload: on reads in flight, and on repeated calls. */
+
+/** A waiter returns false if it has reached its deadline before. */
+type Waiter = () => boolean;
+
+/** Resolves to true when the waiter that it appends to `waiters` is called, or to false at `deadline`. */
+function waitInQueue(waiters: Waiter[], deadline: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    let isWaiting = true;
+    const timer = setTimeout(
+      () => {
+        isWaiting = false;
+        resolve(false);
+      },
+      Math.max(deadline - performance.now(), 0),
+    );
+    waiters.push(() => {
+      clearTimeout(timer);
+      resolve(true);
+      return isWaiting;
+    });
+  });
+}
+
+const MIN_WINDOW = 32;
+const MAX_WINDOW = 1024;
+/** The window aims at a latency of its baseline times this factor, plus `MAX_QUEUE_DELAY_MS`. */
+const LATENCY_FACTOR = 1.25;
+const MAX_QUEUE_DELAY_MS = 50;
+const SMOOTHING_FACTOR = 1 / 8;
+/** One permit in this many goes to the oldest read, which would otherwise starve beside a closed loop. */
+const OLDEST_READ_PERIOD = 8;
+
+/**
+ * Limits the reads in flight to what the link and the process serve without a queue. The others wait here, where the newest
+ * go first: after a pause, new reads have their normal latency at once, and the backlog uses the spare capacity.
+ */
+export class ReadWindow {
+  #size = MIN_WINDOW;
+  #openCount = 0;
+  #grantCount = 0;
+  /** The moving averages of the reads in flight at the start of a read, and of its latency. */
+  #meanOpenCount = 0;
+  #latencyMs = 0;
+  /** The latency with at most `MIN_WINDOW` reads in flight, which a smaller window cannot reduce. */
+  #baselineMs = 0;
+  readonly #waiters: Waiter[] = [];
+
+  /** Returns `undefined` if `read` cannot start before `deadline`. */
+  async runRead<T>(read: () => Promise<T>, deadline: number): Promise<T | undefined> {
+    if (this.#openCount < this.#size) this.#openCount++;
+    else if (!(await waitInQueue(this.#waiters, deadline))) return undefined;
+    const [startedAt, openCount] = [performance.now(), this.#openCount];
+    try {
+      return await read();
+    } finally {
+      this.#recordLatency(performance.now() - startedAt, openCount);
+      this.#openCount--;
+      while (this.#waiters.length > 0 && this.#openCount < this.#size) {
+        const waiter = ++this.#grantCount % OLDEST_READ_PERIOD ? this.#waiters.pop() : this.#waiters.shift();
+        if (waiter?.()) this.#openCount++;
+        else this.#grantCount--;
+      }
+    }
+  }
+
+  #recordLatency(latencyMs: number, openCount: number): void {
+    this.#meanOpenCount += (openCount - this.#meanOpenCount) * SMOOTHING_FACTOR;
+    this.#latencyMs += (latencyMs - this.#latencyMs) * SMOOTHING_FACTOR;
+    if (openCount <= MIN_WINDOW) this.#baselineMs += (latencyMs - this.#baselineMs) * SMOOTHING_FACTOR;
+    this.#baselineMs = Math.min(this.#baselineMs, this.#latencyMs);
+    // By Little's law, this is the observed throughput times the target latency.
+    const targetMs = this.#baselineMs * LATENCY_FACTOR + MAX_QUEUE_DELAY_MS;
+    const size = Math.floor((this.#meanOpenCount * targetMs) / Math.max(this.#latencyMs, 1));
+    this.#size = Math.min(Math.max(size, MIN_WINDOW), MAX_WINDOW);
+  }
+}
+
+const MAX_TOKEN_COUNT = 256;
+const TOKENS_PER_SUCCESS = 0.1;
+const REFILL_INTERVAL_MS = 100;
+
+/** The token bucket of retries, hedges and probes. They are at most a tenth of the successes, plus ten a second. */
+export class RetryBudget {
+  #tokenCount = MAX_TOKEN_COUNT;
+  #refilledAt = performance.now();
+  #timer?: ReturnType<typeof setTimeout>;
+  readonly #waiters: Waiter[] = [];
+
+  /** Returns false if no token is free before `deadline`. */
+  async waitForToken(deadline: number): Promise<boolean> {
+    const waiting = waitInQueue(this.#waiters, deadline);
+    this.#addTokens(0);
+    return waiting;
+  }
+
+  /** Optional calls leave half of the bucket to the retries. */
+  takeSpareTokens(count: number): boolean {
+    this.#addTokens(0);
+    if (this.#tokenCount < MAX_TOKEN_COUNT / 2) return false;
+    this.chargeTokens(count);
+    return true;
+  }
+
+  /** For calls that have a schedule of their own, which must not wait. */
+  chargeTokens(count: number): void {
+    this.#tokenCount = Math.max(this.#tokenCount - count, 0);
+  }
+
+  /** A retry that has succeeded gets its token back, so a failover to a healthy endpoint never runs out. */
+  recordSuccess(hadToken: boolean): void {
+    this.#addTokens(TOKENS_PER_SUCCESS + Number(hadToken));
+  }
+
+  releaseWaiters(): void {
+    for (const waiter of this.#waiters.splice(0)) waiter();
+  }
+
+  #addTokens(count: number): void {
+    const now = performance.now();
+    const refillCount = (now - this.#refilledAt) / REFILL_INTERVAL_MS;
+    this.#tokenCount = Math.min(this.#tokenCount + count + refillCount, MAX_TOKEN_COUNT);
+    this.#refilledAt = now;
+    while (this.#waiters.length > 0 && this.#tokenCount >= 1)
+      if (this.#waiters.shift()?.()) this.#tokenCount--;
+    clearTimeout(this.#timer);
+    if (this.#waiters.length > 0) this.#timer = setTimeout(() => this.#addTokens(0), REFILL_INTERVAL_MS);
+  }
+}
