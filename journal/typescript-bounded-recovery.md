@@ -12,7 +12,7 @@ So a pause of the client itself suspended its nearest endpoint, and moved a back
 - **One token bucket** of 256. A success adds 0.1, and time adds 10 a second. A successful retry gets its token back. Optional probes need a bucket that is half full.
 - **A timeout counts from the last answer to an earlier call,** and restarts after a pause of the process, three times at most. Only then does it close the connection.
 - **`certificatesOnce`,** and no decoding of a header that was just verified.
-- **The first endpoint that is not distant,** by the shortest round trip ever seen, which no queue can increase.
+- **The first endpoint that is not distant,** by the shortest round trip ever seen, which no queue can increase. A node whose median answer takes 250 ms more displaces no earlier one, until its next probe.
 
 ## Bounds
 
@@ -20,7 +20,7 @@ So a pause of the client itself suspended its nearest endpoint, and moved a back
 
 | Kind | Bound |
 |---|---|
-| First call of a read | One permit of the window, which it awaits for at most `8 T`, its deadline |
+| Each call of a read | One permit of the window, which it awaits for at most `8 T`, its deadline |
 | Failover or further round after a timeout, a disconnection or `retry: later` | One token, which it awaits until the deadline. At most three rounds, and none begins after the deadline |
 | Failover after another error, or a failed handshake | No token, as no overload causes it. At most `n - 1` per round |
 | Extension of a timeout | Three, each of at most the timeout |

@@ -8,7 +8,7 @@ After the last, a third endpoint that answered its probe after the failover was 
 **Design** (`submission/copies.ts`). The session stays, and keeps resending. Standbys get copies, at once if a cancel waits behind a rate-limited transaction, and otherwise after the resend timeout.
 
 - A failed copy only removes its standby for 1 s. It ends no transaction, revokes no acceptance, and counts as no attempt.
-- The session moves when a transaction is confirmed that a standby has accepted, and that the active endpoint has not, or not in time. A second timeout is the endpoint's own failure.
+- The session moves when a transaction is confirmed that a standby has accepted, and that the active endpoint has not, or not in time. If no standby takes the copies, the active endpoint gets them again. A second timeout is the endpoint's own failure.
 - A cancel waits 1 s instead of 400 ms for a transaction whose copy is unanswered or accepted.
 
 The probes, their ages, the exclusions and the exception from the pause are deleted.
@@ -19,6 +19,8 @@ The probes, their ages, the exclusions and the exception from the pause are dele
 | Copies with the 400 ms unchanged | The skip then races the copy at such an endpoint |
 | An accepted copy counts as an acceptance | A standby that drops transactions would hold each cancel for 2 s |
 | Copies to all standbys at once | A brief limit would multiply the uplink's traffic by the number of endpoints |
+
+**Wrong guess.** The first version kept the copies with the attempt. At a move, a later payment that the new endpoint already held then counted as unaccepted, and the cancel passed it. They are now counted on the transaction.
 
 **Cost.** Only if the limit lasts, and a standby is silent or drops transactions, does the cancel wait for up to 1 s. A copied transaction may have spread, so it ends as `expired` instead of `refused`.
 

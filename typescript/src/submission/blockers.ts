@@ -1,7 +1,6 @@
 /** Finds the retained transactions that keep a session from going on, each with a reason to abandon it. */
 
 import type { AbandonmentReason } from "./abandonment.js";
-import type { CopySender } from "./copies.js";
 import { MAX_REFUSAL_COUNT } from "./delivery.js";
 import type { SessionOrder, Slot } from "./session-order.js";
 
@@ -18,7 +17,7 @@ export const OMISSION_TIMEOUT_MS = 2000;
 const MAX_SUBMISSION_WAIT_MS = 3000;
 
 /** Returns the slots that have delayed a submitted successor for too long. */
-export function* iterateOverdueSlots(order: SessionOrder, copySender: CopySender, now: number): Candidates {
+export function* iterateOverdueSlots(order: SessionOrder, now: number): Candidates {
   let [removalWaitMs, waitMs, deadline] = [0, 0, Infinity];
   for (const slot of order.listRetainedSlots().reverse()) {
     const { submission } = slot;
@@ -35,7 +34,7 @@ export function* iterateOverdueSlots(order: SessionOrder, copySender: CopySender
     } else if (delaysRemoval) {
       const blockTime = submission.omittedAt;
       if (submission.isAccepted) yield [slot, { kind: "omitted", blockTime, deadline }];
-      else if (removalWaitMs > MAX_COPY_WAIT_MS || !copySender.hasCopy(submission))
+      else if (removalWaitMs > MAX_COPY_WAIT_MS || submission.copyCount === 0)
         yield [slot, { kind: "unaccepted" }];
     }
   }

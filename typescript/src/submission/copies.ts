@@ -11,7 +11,7 @@ import type { Delivery, Send } from "./delivery.js";
 interface Standby {
   endpoint: Endpoint;
   /** The deliveries that it has been sent, each with its skip. */
-  copies: WeakMap<Delivery, { skip?: Transaction; isAccepted?: boolean }>;
+  copies: WeakMap<Delivery, Transaction | undefined>;
 }
 
 const MAX_STANDBY_COUNT = 3;
@@ -22,6 +22,7 @@ export class CopySender {
   /** Those that have failed no copy. */
   #standbys: Standby[] = [];
   #addedAt = 0;
+  #neededAt = 0;
   readonly #failureTimes = new Map<Endpoint, number>();
 
   constructor(
@@ -29,21 +30,15 @@ export class CopySender {
     private readonly scheduleSends: () => void,
   ) {}
 
-  /** Whether a standby has accepted `delivery`, or has yet to answer. */
-  hasCopy(delivery: Delivery): boolean {
-    return this.#standbys.some(({ copies }) => copies.has(delivery));
-  }
-
-  findAcceptingEndpoint(delivery: Delivery): Endpoint | undefined {
-    return this.#standbys.find(({ copies }) => copies.get(delivery)?.isAccepted)?.endpoint;
-  }
-
   removeStandbys(): void {
     this.#standbys = [];
   }
 
   /** Adds the next standby if none is left, or the last one was added `intervalMs` ago. Returns whether there is any. */
   addStandby(active: Endpoint, now: number, intervalMs: number): boolean {
+    // Those of an earlier delay may have failed since.
+    if (now - this.#neededAt > RETRY_INTERVAL_MS) this.removeStandbys();
+    this.#neededAt = now;
     const { length } = this.#standbys;
     if (length >= MAX_STANDBY_COUNT || (length > 0 && now - this.#addedAt < intervalMs)) return true;
     const excluded = new Set([active, ...this.#standbys.map(({ endpoint }) => endpoint)]);
@@ -62,18 +57,19 @@ export class CopySender {
     return this.#standbys.flatMap((standby) =>
       deliveries.flatMap(([delivery, skips]) => {
         const { endpoint, copies } = standby;
-        if (copies.has(delivery) && copies.get(delivery)?.skip === skips[0]) return [];
-        const copy = { skip: skips[0], isAccepted: false };
-        copies.set(delivery, copy);
+        if (copies.has(delivery) && copies.get(delivery) === skips[0]) return [];
+        copies.set(delivery, skips[0]);
+        delivery.copyCount++;
         delivery.mayHaveSpread = true;
         return {
           endpoint,
           transactions: [...skips, delivery.transaction],
           isUrgent,
           onAccepted() {
-            copy.isAccepted = true;
+            delivery.acceptingStandby ??= endpoint;
           },
           onError: () => {
+            delivery.copyCount--;
             this.#standbys = this.#standbys.filter((other) => other !== standby);
             this.#failureTimes.set(endpoint, performance.now());
             this.scheduleSends();

@@ -25,6 +25,8 @@ export interface Attempt {
   suspensionCount: number;
   /** When a transaction exceeded the resend timeout, unless a later submission has been confirmed. */
   overdueAt?: number;
+  /** The `overdueAt` after which the endpoint got everything again, because no standby took the copies. */
+  resentAfter?: number;
   /** The first send of a transaction that has expired since the last confirmation. */
   expiredSentAt?: number;
 }
@@ -44,6 +46,10 @@ export class Delivery extends Submission {
   acceptingAttempt?: Attempt;
   /** The attempt that has answered `RateLimited`, unless an acceptance has followed. */
   limitingAttempt?: Attempt;
+  /** The copies that standbys have accepted, or have yet to answer. */
+  copyCount = 0;
+  /** The first standby that has accepted one. */
+  acceptingStandby?: Endpoint;
   /** The latest block time before a resend that has found the accepted transaction uncommitted. */
   omittedAt = 0;
   /** The block time from which this transaction, if it is a removal, passes omitted predecessors. */

@@ -228,7 +228,13 @@ export class SendQueue {
       index >= 0 && retained.findLastIndex((slot) => slot.isRemoval && slot.submission) > index;
     if (!isUrgent && attempt.overdueAt === undefined) return [];
     const intervalMs = isUrgent ? URGENT_COPY_INTERVAL_MS : this.reader.settings.resendTimeoutMs;
-    this.#copySender.addStandby(attempt.endpoint, now, intervalMs);
+    if (
+      !this.#copySender.addStandby(attempt.endpoint, now, intervalMs) &&
+      attempt.resentAfter !== attempt.overdueAt
+    ) {
+      attempt.resentAfter = attempt.overdueAt;
+      for (const [delivery] of sendable) delivery.needsResend = true;
+    }
     return this.#copySender.collectCopies(sendable, isUrgent);
   }
 
@@ -275,6 +281,8 @@ export class SendQueue {
     this.#attempt = { endpoint, startedAt: performance.now(), suspensionCount: endpoint.suspensionCount };
     this.#pausedUntil = 0;
     this.#copySender.removeStandbys();
+    // An earlier copy says nothing about this endpoint.
+    for (const { submission } of this.order.slots) if (submission) submission.acceptingStandby = undefined;
     return this.#attempt;
   }
 
@@ -293,9 +301,9 @@ export class SendQueue {
     this.#tried.clear();
     if (!attempt) return;
     const isOverdue = attempt.overdueAt !== undefined;
-    const standby = this.#copySender.findAcceptingEndpoint(delivery);
+    const standby = delivery.acceptingStandby;
     let { endpoint } = attempt;
-    if (standby && (isOverdue || !delivery.isAccepted)) {
+    if (standby && standby !== endpoint && (isOverdue || !delivery.isAccepted)) {
       if (isOverdue) endpoint.beginSuspension();
       endpoint = standby;
     } else if (now - attempt.startedAt > MIN_ATTEMPT_DURATION_MS) {
@@ -311,7 +319,7 @@ export class SendQueue {
   #abandonBlockers(now: number): void {
     const { order } = this;
     this.#endWindows();
-    for (const [slot, reason] of order.signSkip ? iterateOverdueSlots(order, this.#copySender, now) : [])
+    for (const [slot, reason] of order.signSkip ? iterateOverdueSlots(order, now) : [])
       this.#abandonSlot(slot, reason);
     for (const [slot, reason] of iterateRefusedSlots(order, this.reader.pool.endpoints.length))
       this.#abandonSlot(slot, reason);

@@ -19,6 +19,9 @@ const MIN_SUSPENSION_MS = 1000;
 const MAX_SUSPENSION_MS = 64_000;
 /** Limits the rate of reconnections to a node that keeps failing. */
 const MIN_CONNECTION_AGE_MS = 1000;
+const LATENCY_STEP_MS = 10;
+/** The window of reads keeps the delay that the client itself causes below this. */
+const MAX_OWN_DELAY_MS = 250;
 
 export class Endpoint {
   readonly name: string;
@@ -28,6 +31,8 @@ export class Endpoint {
   /** The shortest time of any call, which no queue of the client can increase. */
   roundTripMs = Infinity;
   answerCount = 0;
+  /** Moves by `LATENCY_STEP_MS` toward the latency of each answer. */
+  #medianLatencyMs = 0;
   #suspensionMs = MIN_SUSPENSION_MS;
   /** A suspension after this time starts at the minimum again. */
   #resetAt = 0;
@@ -54,6 +59,17 @@ export class Endpoint {
     this.#settings = settings;
   }
 
+  /** The round trip with which it displaces earlier endpoints. A node that is near, but answers most calls late, displaces none. */
+  get distanceMs(): number {
+    return Math.max(this.roundTripMs, this.#medianLatencyMs - MAX_OWN_DELAY_MS);
+  }
+
+  /** A probe has found the node current. */
+  recordRecovery(): void {
+    this.suspendedUntil = undefined;
+    this.#medianLatencyMs = 0;
+  }
+
   /** Returns the current connection, or begins to open one. */
   getConnection(): Connection {
     if (this.#isClosed) throw new ClientClosedError();
@@ -73,6 +89,7 @@ export class Endpoint {
       return new Connection(socket, this.#settings.connectTimeoutMs, (durationMs) => {
         this.roundTripMs = Math.min(this.roundTripMs, durationMs);
         this.answerCount++;
+        this.#medianLatencyMs += Math.sign(durationMs - this.#medianLatencyMs) * LATENCY_STEP_MS;
       });
     } catch (cause) {
       throw new UnreachableError(String(cause), { cause });

@@ -26,16 +26,6 @@ const MIN_ANSWER_COUNT = 8;
 const MIN_SURVEY_INTERVAL_MS = 2000;
 const MAX_SURVEY_INTERVAL_MS = 256_000;
 
-/** What a read keeps across its rounds. In each, it tries every endpoint once. */
-interface Read<T> {
-  request: (endpoint: Endpoint) => Promise<T>;
-  first?: Endpoint;
-  /** After it, the read waits for no permit or token, and begins no round. */
-  deadline: number;
-  /** Those of the latest round. */
-  errors: JonquilError[];
-}
-
 /** Tests the latest block of `endpoint`. Throws `NodeBehind` if the node lacks the highest verified block. */
 type RecencyCheck = (endpoint: Endpoint) => Promise<boolean>;
 
@@ -70,7 +60,7 @@ export class EndpointPool {
     const candidates = this.endpoints.filter((endpoint) => !tried.has(endpoint));
     const healthy = candidates.filter(({ suspendedUntil }) => suspendedUntil === undefined);
     const maxRoundTripMs =
-      Math.min(...healthy.map((it) => it.roundTripMs)) * DISTANCE_FACTOR + NEAR_ROUND_TRIP_MS;
+      Math.min(...healthy.map((it) => it.distanceMs)) * DISTANCE_FACTOR + NEAR_ROUND_TRIP_MS;
     const selected =
       healthy.find((it) => it.answerCount < MIN_ANSWER_COUNT || it.roundTripMs <= maxRoundTripMs) ??
       candidates.reduce((best, next) =>
@@ -89,8 +79,8 @@ export class EndpointPool {
   }
 
   /**
-   * Returns the first result of `request`. After transient errors, it tries all endpoints again. A read that `isNested`
-   * in the verification of another uses the permit of that.
+   * Returns the first result of `request`. After transient errors, it tries all endpoints again. After its deadline, it
+   * waits for no permit or token, and begins no round. A read that `isNested` in the verification of another uses the permit of that.
    */
   async tryEndpoints<T>(
     request: (endpoint: Endpoint) => Promise<T>,
@@ -98,54 +88,45 @@ export class EndpointPool {
     isNested = false,
   ): Promise<T> {
     const timeoutMs = BULK_TIMEOUT_FACTOR * this.settings.requestTimeoutMs;
-    const read: Read<T> = { request, first, deadline: performance.now() + timeoutMs, errors: [] };
+    const deadline = performance.now() + timeoutMs;
     // For a second connection, a load balancer can select another backend. A client that can fail over does so instead.
     let canRedial = this.endpoints.length === 1;
-    for (let round = 1, hasToken = false; round <= MAX_ROUND_COUNT; round++, hasToken = true) {
-      if (hasToken && !(await this.budget.waitForToken(read.deadline))) break;
-      const runRound = () => this.#runRound(read, hasToken);
-      const result = await (isNested ? runRound() : this.#window.runRead(runRound, read.deadline));
-      if (result) return result.value;
-      let delayMs = Math.min(...read.errors.map(getRetryDelay));
-      if (canRedial && read.errors[0] instanceof UnreachableError)
-        [canRedial, delayMs] = [false, RETRY_DELAY_MS];
-      if (round === MAX_ROUND_COUNT || result === undefined || performance.now() + delayMs > read.deadline)
-        break;
-      await sleepFor(delayMs);
-    }
-    throw (
-      read.errors.find((error) => !(error instanceof UnreachableError)) ??
-      read.errors[0] ??
-      new QueueFullError(`the read has waited behind others for ${timeoutMs} ms; read less at a time`)
-    );
-  }
-
-  /** Returns `null` if no endpoint has a result. */
-  async #runRound<T>(read: Read<T>, hasToken: boolean): Promise<{ value: T } | null> {
-    const endpointsWithoutHeight: Endpoint[] = [];
-    read.errors = [];
-    for (const tried = new Set<Endpoint>(); !this.isExhausted(tried);) {
-      // An overload causes only transient errors, so the calls after others need no token.
-      const lastError = read.errors.at(-1);
-      if (lastError) hasToken = getRetryDelay(lastError) < Infinity;
-      if (lastError && hasToken && !(await this.budget.waitForToken(read.deadline))) break;
-      const endpoint = read.first && tried.size === 0 ? read.first : this.selectEndpoint(tried);
-      tried.add(endpoint);
-      try {
-        const value = await read.request(endpoint);
-        this.budget.recordSuccess(hasToken);
+    let errors: JonquilError[] = [];
+    for (let round = 1; ; round++) {
+      const [tried, endpointsWithoutHeight] = [new Set<Endpoint>(), [] as Endpoint[]];
+      const callEndpoint = async () => {
+        if (tried.size === 0) errors = [];
+        const endpoint = first && tried.size === 0 ? first : this.selectEndpoint(tried);
+        tried.add(endpoint);
+        try {
+          return { value: await request(endpoint) };
+        } catch (cause) {
+          if (isFatalError(cause)) throw cause;
+          const error = endpoint.reportError(cause);
+          errors.push(error);
+          if (endpoint.lacksFutureHeight(error)) endpointsWithoutHeight.push(endpoint);
+          return null;
+        }
+      };
+      while (!this.isExhausted(tried)) {
+        // An overload causes only transient errors, so the calls after others need no token.
+        const needsToken = tried.size === 0 ? round > 1 : getRetryDelay(errors.at(-1)) < Infinity;
+        if (needsToken && !(await this.budget.waitForToken(deadline))) throw selectError(errors, timeoutMs);
+        const result = await (isNested ? callEndpoint() : this.#window.runRead(callEndpoint, deadline));
+        if (result === undefined) throw selectError(errors, timeoutMs);
+        if (!result) continue;
+        this.budget.recordSuccess(needsToken);
         // The block may have committed after their refusals, so each is asked again in the background.
         for (const source of endpointsWithoutHeight) this.#suspendIfBehind(source).catch(() => {});
-        return { value };
-      } catch (cause) {
-        if (isFatalError(cause)) throw cause;
-        const error = endpoint.reportError(cause);
-        read.errors.push(error);
-        if (endpoint.lacksFutureHeight(error)) endpointsWithoutHeight.push(endpoint);
+        return result.value;
       }
+      await Promise.all(endpointsWithoutHeight.map((endpoint) => this.#suspendIfBehind(endpoint)));
+      let delayMs = Math.min(...errors.map(getRetryDelay));
+      if (canRedial && errors[0] instanceof UnreachableError) [canRedial, delayMs] = [false, RETRY_DELAY_MS];
+      if (round === MAX_ROUND_COUNT || performance.now() + delayMs > deadline)
+        throw selectError(errors, timeoutMs);
+      await sleepFor(delayMs);
     }
-    await Promise.all(endpointsWithoutHeight.map((endpoint) => this.#suspendIfBehind(endpoint)));
-    return null;
   }
 
   /** Asks all endpoints at once. Returns the first result other than `undefined`, or else waits for all. */
@@ -178,7 +159,7 @@ export class EndpointPool {
       this.budget.chargeTokens(1);
       const { suspensionCount } = endpoint;
       if (!(await this.#isCurrent(endpoint).catch(() => false))) endpoint.beginSuspension();
-      else if (endpoint.suspensionCount === suspensionCount) endpoint.suspendedUntil = undefined;
+      else if (endpoint.suspensionCount === suspensionCount) endpoint.recordRecovery();
     });
   }
 
@@ -197,8 +178,16 @@ export class EndpointPool {
   }
 }
 
+function selectError(errors: JonquilError[], timeoutMs: number): JonquilError {
+  return (
+    errors.find((error) => !(error instanceof UnreachableError)) ??
+    errors[0] ??
+    new QueueFullError(`the read has waited behind others for ${timeoutMs} ms; read less at a time`)
+  );
+}
+
 /** Returns `Infinity` unless `error` is transient. */
-function getRetryDelay(error: JonquilError): number {
+function getRetryDelay(error?: JonquilError): number {
   if (error instanceof RpcError && error.retry === "later") {
     return Math.min(Math.max(error.retryAfterMs, RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
   }

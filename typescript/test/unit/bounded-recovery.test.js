@@ -216,6 +216,20 @@ test("reads move to the nearest endpoint, and return to it after its failure", a
   }
 });
 
+test("a near endpoint that answers only its probes fast gets a minority of the reads", async () => {
+  const advanceMonotonicClock = mockMonotonicClock(true);
+  const distant = await startNode(chain, {
+    getAccount: () => advanceMonotonicClock(50) ?? chain.proveState(),
+    getBlock: () => advanceMonotonicClock(50) ?? chain.tip.answer,
+  });
+  const slow = await startNode(chain, {
+    getAccount: () => advanceMonotonicClock(1500) ?? chain.proveState(),
+  });
+  const client = createClient([distant, slow], { maxBlockAgeMs: 1e7 });
+  for (let index = 0; index < 1000; index++) await client.getBalances(key.address);
+  expect(slow.countCalls("getAccount")).toBeLessThan(300);
+});
+
 test("the reads of a stall poll the endpoints within the budget", async () => {
   mockMonotonicClock(true);
   const nodes = await Promise.all(repeatCall(8, () => startNode(chain)));

@@ -235,6 +235,27 @@ describe("a rate limit before a cancel", () => {
     },
   );
 
+  test("expires no later payment that the standby holds when the session moves there", async () => {
+    const calls = [];
+    const standby = await startNode(chain, {
+      sendTransactions({ transactions }, context) {
+        calls.push((start, end) =>
+          this.sendTransactions({ transactions: transactions.slice(start, end) }, context),
+        );
+        return transactions.map(() => PENDING);
+      },
+    });
+    const client = createClient([await startLimitedNode(), standby]);
+    const outcomes = await submitOperations(client, [transfer, transfer, cancel]);
+    await waitUntil(() => calls.length > 0);
+    await sleepFor(200);
+    advanceMonotonicClock(500);
+    calls[0](0, 1);
+    await waitUntil(() => calls.length > 1);
+    calls.at(-1)();
+    expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed", "confirmed"]);
+  });
+
   test("omits no pause if all endpoints then refuse", async () => {
     const nodes = [await startLimitedNode(), await startInterceptingNode(() => MEMPOOL_FULL)];
     await submitOperations(createClient(nodes), [transfer, cancel]);
@@ -306,6 +327,16 @@ describe("the active endpoint", () => {
     expect(faulty.countCalls("sendTransactions")).toBe(1);
     active.commitPending();
     expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
+  });
+
+  test("gets a payment that it has lost again, if no standby takes the copy", async () => {
+    const advanceMonotonicClock = mockMonotonicClock(true);
+    const nodes = [await startInterceptingNode(() => PENDING), await startInterceptingNode(() => INVALID)];
+    const outcome = createClient(nodes, { resendTimeoutMs: 1000 }).openSession(key).submitOperation(transfer);
+    await waitUntil(() => nodes[0].countCalls("sendTransactions") > 0);
+    nodes[0].interceptTransaction = () => undefined;
+    advanceMonotonicClock(1100);
+    expect((await outcome).status).toBe("confirmed");
   });
 
   test("is left at once by every session when it says that it is behind", async () => {
