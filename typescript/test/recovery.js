@@ -75,6 +75,7 @@ class Link {
     readBytes: 0,
     readCalls: 0,
     remoteCalls: 0,
+    remoteBytes: 0,
   }));
   #connections = [];
   #idleAt = 0;
@@ -141,6 +142,7 @@ class Link {
       if (connection.queuedBytes <= MAX_QUEUED_BYTES) connection.upstream.resume();
       this.#idleAt += size / this.bytesPerMs;
       this.counter.bytes += size;
+      if (connection.delayMs > ROUND_TRIPS_MS[0]) this.counter.remoteBytes += size;
       if (isRead) this.counter.readBytes += size;
       setTimeout(() => connection.socket.send(text), connection.delayMs);
     }
@@ -166,7 +168,7 @@ function printPeriod(name, results, link, start, end) {
     (it) => link.sumCounter(it, start, end),
   );
   console.log(
-    `${name}: ${((bytes * 8e-6) / (end - start)).toFixed(1)} Mbit/s; reads ${formatLatencies(reads)}, ${readCalls} calls ` +
+    `${name}: ${((bytes * 8e-6) / (end - start)).toFixed(1)} Mbit/s (${Math.round((100 * link.sumCounter("remoteBytes", start, end)) / bytes)}% remote); reads ${formatLatencies(reads)}, ${readCalls} calls ` +
       `(${remoteCalls} remote) of ${Math.round(readBytes / readCalls)} B; payments ${formatLatencies(payments)}`,
   );
 }

@@ -23,7 +23,7 @@ export interface Attempt {
   startedAt: number;
   /** That of the endpoint at the start. */
   suspensionCount: number;
-  /** When a transaction exceeded the resend timeout, unless a later submission has been confirmed. */
+  /** When a transaction exceeded the resend timeout, unless one has been confirmed since. */
   overdueAt?: number;
   /** The `overdueAt` after which the endpoint got everything again, because no standby took the copies. */
   resentAfter?: number;
@@ -50,6 +50,7 @@ export class Delivery extends Submission {
   copyCount = 0;
   /** The first standby that has accepted one. */
   acceptingStandby?: Endpoint;
+  confirmingEndpoint?: Endpoint;
   /** The latest block time before a resend that has found the accepted transaction uncommitted. */
   omittedAt = 0;
   /** The block time from which this transaction, if it is a removal, passes omitted predecessors. */

@@ -43,7 +43,7 @@ const MAX_INVALID_RUN_LENGTH = 32;
 const FLOW_CONTROL_KINDS = ["RateLimited", "PredecessorMissing"];
 /** While a removal waits behind a rate limit, a further standby is added at this interval. */
 const URGENT_COPY_INTERVAL_MS = 100;
-/** A busy session stays at least this long at an endpoint that works, before it returns to a preferred one. */
+/** A busy session stays at least this long at an endpoint that works, unless a preferred one ends a suspension. */
 const MIN_ATTEMPT_DURATION_MS = 5000;
 
 export class SendQueue {
@@ -235,7 +235,10 @@ export class SendQueue {
       attempt.resentAfter = attempt.overdueAt;
       for (const [delivery] of sendable) delivery.needsResend = true;
     }
-    return this.#copySender.collectCopies(sendable, isUrgent);
+    // The oldest suffices to show a better endpoint, unless it is a removal, which may need a successor that can pay.
+    // The confirmations of further copies would fill a link whose backlog has caused the timeout.
+    const overdueCount = retained[0]?.isRemoval ? MAX_INVALID_RUN_LENGTH + 1 : 1;
+    return this.#copySender.collectCopies(isUrgent ? sendable : sendable.slice(0, overdueCount), isUrgent);
   }
 
   /** Resends the first accepted transactions that an overdue removal waits for. Only that shows that they cannot pay. */
@@ -301,19 +304,22 @@ export class SendQueue {
     this.#tried.clear();
     if (!attempt) return;
     const isOverdue = attempt.overdueAt !== undefined;
-    const standby = delivery.acceptingStandby;
+    const { acceptingStandby, confirmingEndpoint, copyCount } = delivery;
+    const standby = acceptingStandby ?? (copyCount > 0 ? confirmingEndpoint : undefined);
     let { endpoint } = attempt;
     if (standby && standby !== endpoint && (isOverdue || !delivery.isAccepted)) {
       if (isOverdue) endpoint.beginSuspension();
       endpoint = standby;
-    } else if (now - attempt.startedAt > MIN_ATTEMPT_DURATION_MS) {
+    } else {
       const preferred = this.reader.pool.selectEndpoint(new Set());
-      if (preferred.suspendedUntil === undefined) endpoint = preferred;
+      const isDue =
+        now - attempt.startedAt > MIN_ATTEMPT_DURATION_MS || preferred.recoveredAt > attempt.startedAt;
+      if (isDue && preferred.suspendedUntil === undefined) endpoint = preferred;
     }
     if (endpoint !== attempt.endpoint) this.#beginAttempt(endpoint);
     this.#tried.add(endpoint);
     attempt.expiredSentAt = undefined;
-    if (delivery.submittedAt > this.#timedOutAt) attempt.overdueAt = undefined;
+    attempt.overdueAt = undefined;
   }
 
   #abandonBlockers(now: number): void {

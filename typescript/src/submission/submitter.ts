@@ -222,7 +222,10 @@ export class Submitter {
         const header = headers.get(batch.height) ?? (await this.#reader.verifier.verifyHeader(batch, source));
         headers.set(batch.height, header);
         for (const confirmation of verifyReceipts(header, batch)) {
-          this.#submissions.get(confirmation.transactionId)?.reportConfirmation(confirmation);
+          const delivery = this.#submissions.get(confirmation.transactionId);
+          if (!delivery) continue;
+          delivery.confirmingEndpoint ??= source;
+          delivery.reportConfirmation(confirmation);
         }
       }
     } catch (cause) {

@@ -28,6 +28,8 @@ export class Endpoint {
   /** When the next probe is due. It is `undefined` unless the endpoint is suspended. */
   suspendedUntil?: number;
   suspensionCount = 0;
+  /** The end of the last suspension. */
+  recoveredAt = -Infinity;
   /** The shortest time of any call, which no queue of the client can increase. */
   roundTripMs = Infinity;
   answerCount = 0;
@@ -66,6 +68,7 @@ export class Endpoint {
 
   /** A probe has found the node current. */
   recordRecovery(): void {
+    if (this.suspendedUntil !== undefined) this.recoveredAt = performance.now();
     this.suspendedUntil = undefined;
     this.#medianLatencyMs = 0;
   }

@@ -329,6 +329,34 @@ describe("the active endpoint", () => {
     expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed"]);
   });
 
+  test("has only the oldest transaction of a backlog copied", async () => {
+    const advanceMonotonicClock = mockMonotonicClock(true);
+    const nodes = [await startBackloggedNode(), await startBackloggedNode()];
+    const client = createClient(nodes, { resendTimeoutMs: 1000 });
+    const session = client.openSession(key);
+    await submitOperations(client, Array(50).fill(transfer), { session });
+    await waitUntil(() => nodes[0].countCalls("sendTransactions") > 0);
+    advanceMonotonicClock(1100);
+    await waitUntil(() => nodes[1].countCalls("sendTransactions") > 0);
+    await submitOperations(client, [transfer], { session });
+    await sleepFor(200);
+    expect(nodes[1].calls.flatMap(({ params }) => params.transactions ?? [])).toHaveLength(1);
+  });
+
+  test("is left if it withholds the confirmations of what it executes", async () => {
+    const advanceMonotonicClock = mockMonotonicClock(true);
+    const withholding = await startNode(chain, {
+      sendTransactions(params) {
+        return this.sendTransactions(params, { sendNotification() {} });
+      },
+    });
+    const client = createClient([withholding, await startNode(chain)], { resendTimeoutMs: 1000 });
+    const outcomes = await submitOperations(client, Array(3).fill(transfer));
+    await waitUntil(() => withholding.countCalls("sendTransactions") > 0);
+    advanceMonotonicClock(1100);
+    expect(await listStatuses(outcomes)).toEqual(Array(3).fill("confirmed"));
+  });
+
   test("gets a payment that it has lost again, if no standby takes the copy", async () => {
     const advanceMonotonicClock = mockMonotonicClock(true);
     const nodes = [await startInterceptingNode(() => PENDING), await startInterceptingNode(() => INVALID)];
