@@ -112,15 +112,13 @@ class Chain:
         self.run_client(f"validators submit change.json {approvals}", signers[0])
 
     def send_operations(self, order_id: int) -> None:
-        """Uses the order IDs from `order_id` on, and leaves order `order_id + 1` of Alice partly filled."""
+        """Uses the order IDs from `order_id` on, and leaves order `order_id` of Alice partly filled."""
         alice, bob = "--key alice.key --market 0", "--key bob.key --market 0"
         self.send_transaction(
             f"transfer --key alice.key --to {self.addresses['bob']} --amount 70 --memo rent"
         )
         self.send_transaction(f"place {alice} --order-id {order_id} --side sell --price 12 --quantity 5")
-        self.send_transaction(
-            f"replace {alice} --order-id {order_id} --new-order-id {order_id + 1} --price 10 --quantity 5"
-        )
+        self.send_transaction(f"replace {alice} --order-id {order_id} --price 10 --quantity 5")
         self.send_transaction(f"place {bob} --order-id {order_id} --side buy --price 10 --quantity 2")
         self.send_transaction(f"place {bob} --order-id {order_id + 1} --side buy --price 5 --quantity 2")
         self.send_transaction(f"cancel-all {bob}")
@@ -137,21 +135,22 @@ class Chain:
         self.send_transaction(f"submit {signed['transaction']}", allows_failure=True)
         return self.has_open_order(order_id)
 
-    def rests_after_failed_replacement(self, order_id: int, cancel_command: str) -> bool:
-        """`cancel_command` gets the new ID of a failed replacement. The rules versions differ here too."""
-        signer = "--key bob.key --market 0"
-        self.send_transaction(f"place {signer} --order-id {order_id} --side buy --price 1 --quantity 1")
-        terms = f"--order-id {order_id} --new-order-id {order_id + 1} --price 1 --quantity 999999999"
-        self.send_transaction(f"replace {signer} {terms}", allows_failure=True)
-        self.send_transaction(f"{cancel_command} {order_id + 1} {signer}", allows_failure=True)
-        return self.has_open_order(order_id)
+    def create_alias(self, order_id: int) -> None:
+        """Places a bid of Bob, whose replacement by `order_id + 1` fails. It needs rules before version 7."""
+        order = f"--key bob.key --market 0 --order-id {order_id}"
+        self.send_transaction(f"place {order} --side buy --price 1 --quantity 1")
+        terms = f"--new-order-id {order_id + 1} --price 1 --quantity 999999999"
+        self.send_transaction(f"replace {order} {terms}", allows_failure=True)
 
-    def check_aliases(self, rules_version: int, order_id: int) -> None:
+    def check_alias_cancels(self, first_order_id: int) -> None:
+        """Cancels the aliases of `first_order_id` and of the ID after the next one."""
         for index, (command, first_version) in enumerate(ALIAS_CANCEL_COMMANDS.items()):
+            order_id = first_order_id + 2 * index
+            self.send_transaction(f"{command} {order_id + 1} --key bob.key --market 0", allows_failure=True)
             require_equal(
-                f"under rules {rules_version}, `{command}` reaches an alias only from {first_version} on",
-                self.rests_after_failed_replacement(order_id + 2 * index, command),
-                rules_version < first_version,
+                f"`{command}` reaches an alias if it was stored by rules {first_version} or later",
+                self.has_open_order(order_id),
+                self.old_rules_version < first_version,
             )
 
     def has_open_order(self, order_id: int) -> bool:
@@ -194,7 +193,8 @@ def write_old_chain(chain: Chain) -> None:
         chain.rests_after_early_cancel(30),
         chain.old_rules_version == 1,
     )
-    chain.check_aliases(chain.old_rules_version, order_id=32)
+    for order_id in (32, 34):
+        chain.create_alias(order_id)
 
 
 def continue_chain(chain: Chain, new_binary: Path) -> None:
@@ -204,14 +204,14 @@ def continue_chain(chain: Chain, new_binary: Path) -> None:
     require_equal(
         "an order fills the old orders", [fill["quantity"] for fill in receipt["fills"]], ["1", "2"]
     )
-    chain.send_transaction("cancel --key alice.key --market 0 --order-id 21")
+    chain.check_alias_cancels(first_order_id=32)
+    chain.send_transaction("cancel --key alice.key --market 0 --order-id 20")
     chain.send_operations(order_id=50)
     # The old client cannot decode the failure reasons that the new rules have added.
     chain.client_binary = new_binary
     require_equal(
         "under the new rules, an early cancel voids its order", chain.rests_after_early_cancel(60), False
     )
-    chain.check_aliases(LATEST_RULES_VERSION, order_id=62)
     chain.change_validators("--remove validator-3", chain.validators[1:4])
     balances = chain.run_client(f"query account {chain.addresses['fees']}", chain.follower)["balances"]
     require_equal("each transaction paid its fee", int(balances[0]["free"]), FEE * len(chain.transaction_ids))
@@ -262,7 +262,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_binary", type=Path, help="a jonquil binary with earlier execution rules")
     parser.add_argument("new_binary", type=Path)
-    parser.add_argument("--old-rules-version", type=int, default=5, help="default: %(default)s")
+    parser.add_argument("--old-rules-version", type=int, default=6, help="default: %(default)s")
     parser.add_argument(
         "--old-python", type=Path, help="an interpreter with the old release's Python package"
     )

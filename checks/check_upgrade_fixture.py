@@ -14,6 +14,7 @@ from block_bodies import read_transactions
 from check_upgrade import LATEST_RULES_VERSION
 from formats import HEADER_BYTES, Json, Reader, read_rules_version
 from upgrade_fixture import (
+    ALIASES,
     ANSWERS_FILE_NAME,
     BUNDLE_BLOCK_COUNT,
     FIXTURE_PATH,
@@ -26,7 +27,7 @@ from upgrade_fixture import (
 )
 from upgrade_nodes import Node, fetch_contents, require_equal, resume_nodes, start_nodes, wait_until
 
-OLD_RULES_VERSION = 5
+OLD_RULES_VERSION = 6
 
 
 def select_members(actual: Json, expected: Json) -> Json:
@@ -90,11 +91,15 @@ def check_fixture(network: FixtureNetwork, answers: Json) -> None:
         has_first_bundle = 0 < find_lowest_segment_height(node) <= BUNDLE_BLOCK_COUNT
         require_equal(f"{node.home.name} reads the first bundle from the archive", has_first_bundle, False)
 
-    cancel = network.run_client(f"tx cancel --account 0 --market 0 --order-id {ORDER_IDS[0]}", network.nodes)
+    (first_aliased_id, _), (_, second_alias) = ALIASES.items()
+    for order_id in (ORDER_IDS[0], first_aliased_id, second_alias):
+        cancel = network.run_client(f"tx cancel --account 0 --market 0 --order-id {order_id}", network.nodes)
     last_height = max(cancel["height"], LAST_BUNDLE_END)
     replayer.wait_for_height(last_height)
     order_ids = {int(order["orderId"]) for order in network.run_query("orders 0", replayer)["orders"]}
-    require_equal("a new cancel removes one old order", order_ids & set(ORDER_IDS), {ORDER_IDS[1]})
+    require_equal(
+        "new cancels remove old orders, also by an alias", order_ids & {*ORDER_IDS, *ALIASES}, {ORDER_IDS[1]}
+    )
     blocks = fetch_contents(replayer, last_height)
     versions = [read_rules_version(Reader(b64decode(block)[HEADER_BYTES:])) for block in blocks]
     require_equal(

@@ -1,11 +1,11 @@
 """A reference model of docs/exchange.md for the own accounts, whose markets nobody else uses.
 
-It follows the latest rules, which every block of a checked network has. It has no limit on work or state,
+It follows the latest rules, which every block of a checked network has, and so knows no alias.
+It has no limit on work or state,
 because the own books stay small, and it expects a deposit only together with a fee. It charges a step fee
 only for matches, and assumes that the payer can afford it.
 """
 
-import itertools
 import struct
 from collections import Counter
 from collections.abc import Iterable
@@ -50,13 +50,12 @@ REASONS = {
     "not_filled": 30,
     "allowance_not_found": 31,
     "self_allowance": 32,
+    "order_id_changed": 33,
 }
 CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
-MAX_ORDER_ALIASES, MAX_NAMED_ORDERS = 4, 2
 DEPOSIT_COUNTS = {"order": 8, "balance": 1, "grant counter": 1, "trade key": 2, "deadline": 3, "allowance": 2}
 OWN_STEP_COUNT = 16
 MAX_TRADE_KEYS = 64
-ALIAS_SEQUENCES = itertools.count()
 SUCCESS_RECEIPT = bytes(17)
 SIDES = ENUMERATIONS["side"]
 
@@ -64,6 +63,10 @@ SIDES = ENUMERATIONS["side"]
 def is_removal(operation: Json) -> bool:
     names = {item["op"] for item in operation.get("items", [operation])}
     return names <= {"cancel", "cancel_all", "revoke_key", "revoke_allowance"}
+
+
+def is_renaming(item: Json) -> bool:
+    return bool(item["op"] == "replace" and item["newOrderId"] != item["orderId"])
 
 
 def encode_failure(reason: str) -> bytes:
@@ -104,16 +107,6 @@ def matches_order(item: Json, market: int, order_id: int) -> bool:
 
 
 @dataclass(frozen=True)
-class Alias:
-    """The new ID of a failed replacement, which names the old order for the same signer."""
-
-    grant_id: int | None
-    order_id: int
-    valid_from_range: range
-    sequence: int = 0
-
-
-@dataclass(frozen=True)
 class Order:
     owner: str
     order_id: int
@@ -123,8 +116,6 @@ class Order:
     quantity: int
     time_in_force: str
     origin: Origin = Origin()
-    aliases: tuple[Alias, ...] = ()
-    """At most one for each signer."""
     deposit: int = 0
     deposit_payer: str = ""
     price_scale: int = 1
@@ -310,8 +301,7 @@ class State:
         require_condition(self.get_balance(account, asset)[0] >= 0, "insufficient_balance")
 
     def schedule_cancel(self, account: str, deadline: int | None) -> None:
-        if any(item["op"] == "schedule_cancel" for item in self.later_items):
-            return
+        require_condition(all(item["op"] != "schedule_cancel" for item in self.later_items), "order_voided")
         if account in self.list_expiring_accounts(self.time):
             require_condition(all(owner != account for owner, _ in self.orders), "deadline_passed")
         self.has_scheduled = True
@@ -366,62 +356,18 @@ class State:
         self.record_spending(order.deposit_payer, owner, deposit=-order.deposit)
         return order
 
-    def list_aliases(self, owner: str, order_id: int) -> list[tuple[Order, Alias]]:
-        """Returns those with the greatest `valid_from` up to the current one, oldest first."""
-        aliases = [
-            (order, alias)
-            for order in self.orders.values()
-            if order.owner == owner and (alias := self.find_own_alias(order)) and alias.order_id == order_id
-            if alias.valid_from_range.start <= self.origin.valid_from
-        ]
-        start = max((alias.valid_from_range.start for _, alias in aliases), default=None)
-        newest = (item for item in aliases if item[1].valid_from_range.start == start)
-        return sorted(newest, key=lambda item: item[1].sequence)
-
-    def find_own_alias(self, order: Order) -> Alias | None:
-        return next((alias for alias in order.aliases if alias.grant_id == self.origin.grant_id), None)
-
-    def list_other_aliases(self, order: Order) -> list[Alias]:
-        """Leaves out those of revoked grants."""
-        grant_ids = {None, *(it for (account, _), it in self.grants.items() if account == order.owner)}
-        return [alias for alias in order.aliases if alias.grant_id in grant_ids - {self.origin.grant_id}]
-
-    def find_aliased_orders(self, owner: str, operation: Json) -> list[Order]:
-        aliases = self.list_aliases(owner, operation["orderId"])
-        current = (order for order, alias in aliases if self.origin.valid_from in alias.valid_from_range)
-        return [order for order in current if order.market == operation["market"]]
-
-    def list_matched_orders(self, owner: str, item: Json) -> list[Order]:
-        """Returns the orders whose alias `item` names, if it is a cancel or a cancel-all."""
-        return [
-            order
-            for order in self.orders.values()
-            if item["op"] != "replace" and order.owner == owner and (alias := self.find_own_alias(order))
-            if matches_order(item, order.market, alias.order_id)
-            if order in self.find_aliased_orders(owner, {"market": order.market, "orderId": alias.order_id})
-        ]
-
     def omit_replaced_orders(self, orders: list[Order]) -> list[Order]:
         """Leaves out the orders that a later item of the batch replaces."""
         replaced = {(it["market"], it["orderId"]) for it in self.next_items if it["op"] == "replace"}
         return [order for order in orders if (order.market, order.order_id) not in replaced]
-
-    def select_aliased_orders(self, owner: str, item: Json) -> list[Order]:
-        return self.omit_replaced_orders(self.list_matched_orders(owner, item))
 
     def list_former_ids(self) -> list[Json]:
         """Returns those of the current item."""
         return [former for former in self.former_ids if former["itemIndex"] == self.item_index]
 
     def find_former_orders(self, owner: str, former: Json) -> list[Order]:
-        origin, signed_before, aliased = self.origin, former["signedBefore"], []
-        for valid_from in signed_before - 1, signed_before:
-            self.origin = replace(origin, valid_from=valid_from)
-            aliased.append(self.find_aliased_orders(owner, former))
-        self.origin = origin
-        named = self.find_named_order(owner, former["market"], former["orderId"])
-        orders = [named, *(order for order in aliased[0] if order in aliased[1])]
-        return [order for order in orders if order and order.origin.valid_from < signed_before]
+        order = self.find_named_order(owner, former["market"], former["orderId"])
+        return [order] if order and order.origin.valid_from < former["signedBefore"] else []
 
     def cancel_former_orders(self, owner: str) -> int:
         """Returns their number."""
@@ -441,52 +387,12 @@ class State:
         order = self.orders.get((owner, order_id))
         return order if order and order.market == market else None
 
-    def find_inherited_alias(self, owner: str, item: Json) -> Alias | None:
-        if item["op"] != "replace" or not self.find_aliased_orders(owner, item):
-            return None
-        order = self.find_named_order(owner, item["market"], item["orderId"])
-        return self.find_own_alias(order) if order else None
-
     def cancel_order(self, owner: str, operation: Json) -> None:
         former_count = self.cancel_former_orders(owner)
         named = self.find_named_order(owner, operation["market"], operation["orderId"])
-        orders = self.select_aliased_orders(owner, operation) + ([named] if named else [])
+        orders = [named] if named else []
         require_condition(bool(orders or former_count), "order_not_found")
         self.end_orders(orders, "cancelled")
-
-    def set_alias(self, order: Order, alias: Alias) -> None:
-        own = [alias] if alias.order_id != order.order_id else []
-        aliases = *self.list_other_aliases(order), *own
-        self.orders[order.owner, order.order_id] = replace(order, aliases=aliases)
-
-    def update_aliases(self, owner: str, item: Json, has_failed: bool, inherited: Alias | None) -> None:
-        if item["op"] not in ("place", "replace"):
-            return
-        new_order_id, valid_from = item.get("newOrderId", item["orderId"]), self.origin.valid_from
-        remaining = self.find_aliased_orders(owner, item) if item["op"] == "replace" else []
-        named = self.find_named_order(owner, item["market"], item["orderId"])
-        is_voided = any(matches_order(later, item["market"], new_order_id) for later in self.later_items)
-        keeps_id = item["op"] == "replace" and new_order_id == item["orderId"]
-        if keeps_id and has_failed and not named and not is_voided:
-            return
-        if item["op"] == "replace" and has_failed and not inherited and named:
-            is_spared = named.order_id == new_order_id and self.is_voided(named)
-            remaining += [] if is_spared or named.origin.is_later_than(self.origin) else [named]
-        new = self.find_named_order(owner, item["market"], new_order_id)
-        if inherited and not has_failed and new and not self.is_voided(new):
-            self.set_alias(new, replace(inherited, sequence=next(ALIAS_SEQUENCES)))
-        for order, alias in self.list_aliases(owner, new_order_id):
-            if valid_from in alias.valid_from_range:
-                ended = replace(alias, valid_from_range=range(alias.valid_from_range.start, valid_from))
-                self.set_alias(order, ended)
-        for index, order in enumerate(remaining):
-            is_full = index >= MAX_NAMED_ORDERS or len(self.list_other_aliases(order)) == MAX_ORDER_ALIASES
-            is_excess = is_full and order.order_id != new_order_id
-            if is_excess or self.is_voided(replace(order, order_id=new_order_id)):
-                self.end_orders([order], "cancelled")
-            else:
-                terms = new_order_id, range(valid_from, 2**64), next(ALIAS_SEQUENCES)
-                self.set_alias(order, Alias(self.origin.grant_id, *terms))
 
     def fill_order(self, taker: Order, maker: Order, quantity: int) -> bytes:
         """Returns the encoding of the fill."""
@@ -572,7 +478,6 @@ class State:
                 order,
                 quantity=resting,
                 origin=self.origin,
-                aliases=(),
                 deposit=deposit,
                 deposit_payer=self.payer,
             )
@@ -584,23 +489,17 @@ class State:
     def replace_order(self, owner: str, operation: Json) -> bytes:
         terms = {name: operation[name] for name in ("price", "quantity")}
         old = self.remove_order(owner, operation)
-        order = replace(old, order_id=operation["newOrderId"], **terms)
-        has_new_id = order.order_id != old.order_id
-        if has_new_id and self.is_voided(order) and not order.origin.is_later_than(self.origin):
-            self.end_orders([old], "cancelled")
-            return SUCCESS_RECEIPT
-        if has_new_id:
-            self.end_orders([old], "replaced")
+        require_condition(not old.origin.is_later_than(self.origin), "order_voided")
+        order = replace(old, **terms)
         return self.place_order(order, operation["postOnly"] or order.time_in_force == "post_only")
 
     def cancel_orders(self, owner: str, operation: Json) -> bytes:
         former_count = self.cancel_former_orders(owner)
-        aliased = self.select_aliased_orders(owner, operation)
         orders = [
             order
             for order in self.orders.values()
             if order.owner == owner
-            if matches_order(operation, order.market, order.order_id) or order in aliased
+            if matches_order(operation, order.market, order.order_id)
         ]
         self.end_orders(orders, "cancelled")
         return struct.pack("<BIB", CANCELLED_ALL_TAG, former_count + len(orders), 0)
@@ -613,8 +512,6 @@ class State:
             receipts.append(receipt := self.execute_operation(account, item))
             if mode == "all_or_nothing" and receipt[0] == FAILURE_TAG:
                 vars(self).update(vars(before))
-                for undone in items:
-                    self.update_aliases(account, undone, True, self.find_inherited_alias(account, undone))
                 return struct.pack("<BIB", BATCH_ABORTED_TAG, index, receipt[1])
         return bytes([BATCH_TAG]) + encode_list(receipts)
 
@@ -672,7 +569,7 @@ class State:
 
     def execute_operation(self, account: str, operation: Json) -> bytes:
         """Returns the receipt. An operation that fails changes nothing."""
-        before, inherited = self.copy_state(), self.find_inherited_alias(account, operation)
+        before = self.copy_state()
         try:
             receipt = self.apply_operation(account, operation)
             if operation["op"] in ("place", "replace"):
@@ -680,10 +577,6 @@ class State:
         except OperationError as error:
             vars(self).update(vars(before))
             receipt = encode_failure(error.args[0])
-        for order in before.list_matched_orders(account, operation):
-            if (key := (account, order.order_id)) in self.orders:
-                self.orders[key] = replace(order, aliases=tuple(self.list_other_aliases(order)))
-        self.update_aliases(account, operation, receipt[0] == FAILURE_TAG, inherited)
         return receipt
 
     def pay_fee(self, fee: int) -> None:
@@ -747,6 +640,8 @@ class State:
         )
         self.payer = sponsor if is_sponsored else self.origin.account
         if self.charge_fee():
+            if any(map(is_renaming, payload["operation"].get("items", [payload["operation"]]))):
+                return encode_failure("order_id_changed")
             receipt = self.execute_operation(self.origin.account, payload["operation"])
             self.delete_unused_balances()
             return receipt

@@ -70,7 +70,7 @@ def run_scripted_traders(clients: Traders, market: int, maker: SigningKey, taker
         {"op": "cancel_all", "market": None, "fromOrderId": 0},
         build_order(1, "sell", 24, "post_only"),
         build_order(2, "buy", 15, "post_only"),
-        build_order(2, "buy", 16, "post_only") | {"op": "replace", "newOrderId": 3, "postOnly": True},
+        build_order(2, "buy", 16, "post_only") | {"op": "replace", "newOrderId": 2, "postOnly": True},
     ]
     submissions: list[tuple[SigningKey, Json]] = [
         (maker, {"operation": {"op": "batch", "mode": "per_item", "items": quotes}}),

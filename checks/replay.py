@@ -122,7 +122,7 @@ class Replay:
             sender = account
             items = operation.get("items", [operation])
             items = [item for item in items if item["op"] != "schedule_cancel" or state.has_scheduled]
-            if receipt != encode_failure("insufficient_fee"):
+            if receipt not in map(encode_failure, ("insufficient_fee", "order_id_changed")):
                 past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
                 past_items += list_former_cancels(state, operation)
         sponsor = state.payer if state.payer == transaction.payload.get("sponsor") != account else None

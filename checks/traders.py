@@ -37,8 +37,8 @@ def draw_order_operation(generator: random.Random) -> Json:
             options = {name: generator.choice(values) for name, values in ORDER_OPTIONS.items()}
             return {"op": "place"} | order | terms | options
         case "replace":
-            new_order_id, is_post_only = generator.randint(1, MAX_ORDER_ID), generator.random() < 0.3
-            return {"op": "replace", "newOrderId": new_order_id, "postOnly": is_post_only} | order | terms
+            is_post_only = generator.random() < 0.3
+            return {"op": "replace", "newOrderId": order_id, "postOnly": is_post_only} | order | terms
         case "cancel":
             return {"op": "cancel"} | order
         case "reduce":

@@ -1,4 +1,4 @@
-"""A test network that commit e1ff64c6 has stopped at a halt height, and the answers that it gave.
+"""A test network that commit 8ed013ae has stopped at a halt height, and the answers that it gave.
 
 Validators 0 and 1 share a directory archive, and have deleted their oldest blocks. Validators 2 and 3 keep
 every block. The two followers have never run.
@@ -25,6 +25,8 @@ HALT_HEIGHT = LAST_BUNDLE_END - 8
 """The last bundle gets blocks of both releases."""
 ORDER_IDS = (1 << 60, 2 << 60)
 """Open asks of account 0, from the first and from the last bundle."""
+ALIASES = {3 << 60: 4 << 60, 5 << 60: 6 << 60}
+"""Further open asks of account 0, each with the new ID of a failed replacement."""
 NODE_NAMES = [*(f"validator-{index}" for index in range(4)), "follower-0", "follower-1"]
 
 
@@ -58,21 +60,21 @@ class FixtureNetwork:
         for node in self.nodes:
             node.stop_process()
 
-    def run_command(self, arguments: str) -> Json:
+    def run_command(self, arguments: str, exit_code: int = 0) -> Json:
         command = [str(self.binary), *arguments.split(), "--json"]
         result = subprocess.run(
             command, cwd=self.directory, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
         )
-        if result.returncode:
+        if result.returncode != exit_code:
             raise SystemExit(f"FAILED: jonquil {arguments}\n{result.stdout}{result.stderr}")
         return json.loads(result.stdout)
 
-    def run_client(self, arguments: str, nodes: list[Node]) -> Json:
+    def run_client(self, arguments: str, nodes: list[Node], exit_code: int = 0) -> Json:
         """Each call starts from the genesis, and so verifies the change proof too."""
         endpoints = ",".join(f"{HOST}:{node.rpc_port}" for node in nodes)
         with tempfile.TemporaryDirectory() as directory:
             options = f"--genesis genesis.json --endpoints {endpoints} --state-dir {directory}"
-            return self.run_command(f"{arguments} {options}")
+            return self.run_command(f"{arguments} {options}", exit_code)
 
     def run_query(self, query: str, node: Node) -> Json:
         """Returns the verified answer, without the block at which the state was read."""

@@ -10,6 +10,7 @@ from pathlib import Path
 from formats import Json
 from upgrade_fixture import (
     ACCOUNT_COUNT,
+    ALIASES,
     ANSWERS_FILE_NAME,
     BUNDLE_BLOCK_COUNT,
     FIXTURE_PATH,
@@ -55,6 +56,17 @@ def send_transactions(network: FixtureNetwork, order_id: int) -> list[str]:
     return [network.run_client(f"tx {command}", network.validators)["id"] for command in commands]
 
 
+def create_aliases(network: FixtureNetwork) -> list[str]:
+    """Returns the IDs of the failed replacements."""
+    transaction_ids = []
+    for order_id, alias in ALIASES.items():
+        order = f"--account 0 --market 0 --order-id {order_id} --quantity 1"
+        network.run_client(f"tx place {order} --side sell --price 900000", network.validators)
+        replacement = f"tx replace {order} --new-order-id {alias} --price 0"
+        transaction_ids.append(network.run_client(replacement, network.validators, exit_code=1)["id"])
+    return transaction_ids
+
+
 def change_fee(network: FixtureNetwork) -> None:
     network.run_client("parameters propose --fee 2 --output change.json", network.validators)
     for name in NODE_NAMES[:3]:
@@ -74,7 +86,7 @@ def write_chain(network: FixtureNetwork) -> Json:
     change_fee(network)
     for height in [*range(0, HALT_HEIGHT - 100, 100), HALT_HEIGHT - 100]:
         last.wait_for_height(height)
-    transaction_ids += send_transactions(network, ORDER_IDS[1])
+    transaction_ids += send_transactions(network, ORDER_IDS[1]) + create_aliases(network)
     for node in network.validators:
         node.wait_for_readiness("halted")
     lowest_height = find_lowest_segment_height(first)

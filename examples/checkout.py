@@ -55,17 +55,19 @@ def pay_invoice(
     lifetime: float,
     timeout: float,
 ) -> jonquil.Confirmation:
-    """Retry until the payment is confirmed. Raise the last `SubmissionError` after `timeout` seconds."""
+    """Retry until the payment is confirmed. Raise the last error after `timeout` seconds."""
     deadline, expired = time.monotonic() + timeout, None
     while True:
-        candidate = signer.sign_operation(transfer, memo=invoice, lifetime=lifetime)
-        transaction = store.store_transaction(invoice, candidate, expired)
-        if (transaction.signer, transaction.operation) != (candidate.signer, candidate.operation):
-            raise ValueError(f"invoice {invoice!r} is already stored with another payer, payee or amount")
         try:
+            # Signing would verify the time too, but over a connection of its own.
+            client.fetch_time_us()
+            candidate = signer.sign_operation(transfer, memo=invoice, lifetime=lifetime)
+            transaction = store.store_transaction(invoice, candidate, expired)
+            if (transaction.signer, transaction.operation) != (candidate.signer, candidate.operation):
+                raise ValueError(f"invoice {invoice!r} is already stored with another payer, payee or amount")
             # A concurrent process may have read the stored bytes and sent them.
             return client.resubmit_transaction(transaction)
-        except jonquil.SubmissionError as error:
+        except (jonquil.SubmissionError, jonquil.UnverifiedClockError) as error:
             if time.monotonic() >= deadline:
                 raise
             print(f"retrying: {error}", file=sys.stderr)

@@ -181,7 +181,14 @@ class MarketMaker:
                 if len(self.pending_batches) >= MAX_PENDING_BATCHES:
                     print(f"skipped height {book.height}: {MAX_PENDING_BATCHES} batches are unconfirmed")
                     continue
-                renewal = jonquil.ScheduleCancel.from_timeout(CANCEL_TIMEOUT_SECONDS * self.time_scale)
+                try:
+                    await self.client.fetch_time_us()
+                except jonquil.UnverifiedClockError as error:
+                    print(f"skipped height {book.height}: {error}")
+                    continue
+                renewal = jonquil.ScheduleCancel.from_timeout(
+                    CANCEL_TIMEOUT_SECONDS * self.time_scale, self.signer
+                )
                 quotes = self.build_quotes(book)
                 transaction = self.signer.sign_operation(
                     jonquil.Batch([renewal, jonquil.CancelAll(market=book.market), *quotes]),
@@ -200,7 +207,7 @@ class MarketMaker:
         while True:
             try:
                 return await self.client.submit_transaction(self.signer.sign_operation(operation))
-            except jonquil.SubmissionError as error:
+            except (jonquil.SubmissionError, jonquil.UnverifiedClockError) as error:
                 if time.monotonic() >= deadline:
                     raise
                 print(f"repeating the cancel: {error}", file=sys.stderr)

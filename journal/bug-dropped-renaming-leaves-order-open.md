@@ -13,7 +13,7 @@
 **Cause.** The earlier fix executed the replacement after the later cancel that funds it. That [breaks the signer's order](bug-unpaid-replacement-executes-late.md), so a session forbids
 it, and the mechanism is deleted for version 1 too. A replacement that never executes creates no alias.
 
-**Why it stays open.** Only a constant order ID has the [promise](../docs/exchange.md#failed-replacements), and it is now the default. The Python package of `da41a81` required
+**Why it stays open.** Only a constant order ID has the [promise](../docs/exchange.md#aliases-and-former-ids), and it is now the default. The Python package of `da41a81` required
 `new_order_id`, so the changelog has an upgrade step. Not tried: the library could cancel the old ID when it skips such a replacement, but it would then sign an operation that no caller requested.
 
 **Test.** `checks/known_issues/dropped-renaming-leaves-order-open`, which is the earlier script unchanged.

@@ -13,7 +13,7 @@
 | An alias that stays after a reuse | A program that takes the next free ID would cancel an order that it wants |
 | **An alias for a range of `valid_from`** | Exact in both cases, with one lookup |
 
-**Fix.** Rules version 3 has the [aliases](../docs/exchange.md#failed-replacements). After a rollback, each item of the batch is treated as failed, so a voided
+**Fix.** Rules version 3 has the [aliases](../docs/exchange.md#aliases-and-former-ids). After a rollback, each item of the batch is treated as failed, so a voided
 replacement cancels again. An order has one alias, which its queue entry names and which is deleted with it. That bounds the state by the number of orders, and
 the reserve of 125% bounds it further. Above that the order is cancelled, as for an evicted page: an open order is the worse error.
 

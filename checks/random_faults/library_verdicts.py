@@ -114,8 +114,6 @@ def check_transaction_output(judge: Judge, event: Json, output: Json) -> None:
 def check_command(judge: Judge, event: Json) -> None:
     query, name, text = event["query"], event["arguments"][0], event["output"]
     judge.counts[f"cli {name} {query.get('topic', 'submission')} exit {event['exitCode']}"] += 1
-    if "clock was ahead" in event["stderr"]:
-        judge.report_violation("a command has signed a trailing cancel without a clock step", event)
     if name == "watch":
         for update in map(json.loads, text.split("\n")[:-1]):
             judge.check_update(query, update["height"], list(map(convert_entry, update["entries"])))

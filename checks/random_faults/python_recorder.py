@@ -181,7 +181,11 @@ class PythonRecorder(Recorder):
         # Every third signer alternates between the clients of the process.
         index = random.randrange(2) if command["signer"] % 3 == 0 else command["signer"] % 2
         operation = build_operation(command["operation"])
-        transaction = self.create_signer(command).sign_operation(operation, lifetime=command["lifetime"])
+        try:
+            await self.clients[index].fetch_time_us()
+            transaction = self.create_signer(command).sign_operation(operation, lifetime=command["lifetime"])
+        except jonquil.UnverifiedClockError as error:
+            return self.record_event(kind="signing_refused", error=format_error(error))
         self.record_signings([transaction], is_ordered=True)
         if command["delay"]:
             await asyncio.sleep(command["delay"])

@@ -28,6 +28,7 @@ from .workload import (
     TRADE_KEYS,
     derive_address,
     draw_operation,
+    draw_post_dated_operation,
 )
 
 READ_TOPICS = ["book", "orders", "allowance", "deadline", "details", "height_at_time"]
@@ -139,7 +140,7 @@ class Recorder(ABC):
         for _ in range(random.randint(2, 6)):
             valid_from += random.choice([0.001, 0.3, 1, 3])
             window = {"validFrom": int(valid_from * 1e6), "lifetime": random.choice([2, 6, 12])}
-            items.append({"operation": draw_operation(self.base, offset, now), **window})
+            items.append({"operation": draw_post_dated_operation(self.base, offset, now), **window})
         order = random.sample(range(len(items)), len(items))
         return {"command": "schedule", "signer": self.base + offset, "items": items, "order": order}
 

@@ -24,7 +24,6 @@ def check_executed_transactions(judge: Judge) -> None:
     recorded_signers = {item.signer for _, item in judge.signed.values()}
     for key, item in chain.transactions.items():
         position, outcomes = chain.positions[key], judge.outcomes.get(key, [])
-        judge.counts["former IDs"] += len(item.payload.get("formerIds", []))
         judge.counts["skips"] += item.is_skip
         if key not in judge.signed:
             if item.signer in recorded_signers and not item.is_skip:

@@ -34,8 +34,6 @@ const decodeValue = (key, value) =>
     : BIGINT_FIELDS.includes(key)
       ? BigInt(value)
       : value;
-/** Nothing was signed after one of these. */
-const SIGNING_ERRORS = ["OrderIdChangedError", "PostDatedOrderError", "UnverifiedClockError"];
 const [sessions, pending, controller] = [new Map(), new Set(), new AbortController()];
 let sequence = 0;
 
@@ -245,7 +243,7 @@ for await (const line of createInterface({ input: process.stdin })) {
     [command.command](command)
     .catch((error) =>
       recordEvent({
-        kind: SIGNING_ERRORS.includes(error.name) ? "signing_refused" : "client_error",
+        kind: error.name === "UnverifiedClockError" ? "signing_refused" : "client_error",
         error: error.stack,
       }),
     );

@@ -29,7 +29,6 @@ def judge_events(recording: Recording) -> tuple[Judge, RpcVerdicts]:
         "signed": record_signing,
         "shown": lambda event: judge.confirmed.add_height(event["end"], event["height"]),
         "client_error": partial(judge.report_violation, "a client has raised an exception"),
-        "order_id_in_use": lambda _: None,
         "signing_refused": lambda _: None,
         "call": rpc.check_call,
         "notification": rpc.check_notification,

@@ -53,11 +53,10 @@ def draw_item(has_low_balance: bool, now: float) -> Json:
             time_in_force = random.choices(["gtc", "post_only", "ioc", "fok"], [4, 2, 1, 1])[0]
             return {"op": name, **order, "side": side, **sizes, "timeInForce": time_in_force}
         case "replace":
-            new_order_id = order_id if random.random() < 0.75 else (order_id + 1) % MAX_ORDER_ID + 1
             return {
                 "op": name,
                 **order,
-                "newOrderId": new_order_id,
+                "newOrderId": order_id,
                 **sizes,
                 "postOnly": random.random() < 0.3,
             }
@@ -89,3 +88,13 @@ def draw_operation(base: int, offset: int, now: float) -> Json:
         items = [draw_item(offset in LOW_BALANCE, now) for _ in range(random.randint(1, 4))]
         return {"op": "batch", "mode": random.choice(["per_item", "all_or_nothing"]), "items": items}
     return draw_item(offset in LOW_BALANCE, now)
+
+
+def draw_post_dated_operation(base: int, offset: int, now: float) -> Json:
+    while True:
+        operation = draw_operation(base, offset, now)
+        if all(
+            it["op"] not in ("place", "replace", "schedule_cancel")
+            for it in operation.get("items", [operation])
+        ):
+            return operation

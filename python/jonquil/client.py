@@ -114,6 +114,7 @@ def make_awaitable_stream(
 class Client(BaseClient):
     """Its methods block without the GIL, and any number of threads can share it."""
 
+    fetch_time_us = make_blocking(NativeClient.fetch_time_us)
     submit_transaction = make_blocking(NativeClient.submit_transaction)
     resubmit_transaction = make_blocking(NativeClient.resubmit_transaction)
     submit_transactions = make_blocking(NativeClient.submit_transactions)
@@ -159,6 +160,7 @@ class Client(BaseClient):
 class AsyncClient(BaseClient):
     """Its methods are coroutines that can be cancelled, on any number of event loops."""
 
+    fetch_time_us = make_awaitable(NativeClient.fetch_time_us)
     submit_transaction = make_awaitable(NativeClient.submit_transaction)
     resubmit_transaction = make_awaitable(NativeClient.resubmit_transaction)
     submit_transactions = make_awaitable(NativeClient.submit_transactions)

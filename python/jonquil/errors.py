@@ -43,6 +43,10 @@ class OutdatedCheckpointError(JonquilError):
     """No endpoint has a recent block, so the validator set that it proves may have been replaced."""
 
 
+class UnverifiedClockError(JonquilError):
+    """Nothing was signed, because no endpoint shows a recent or a new block."""
+
+
 class ExpiryTimeoutError(JonquilError):
     """Neither inclusion nor expiry could be verified within `expiry_timeout`."""
 

@@ -3,7 +3,10 @@
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
+
+if TYPE_CHECKING:
+    from ._native import Signer
 
 Side = Literal["buy", "sell"]
 TimeInForce = Literal["gtc", "ioc", "post_only", "fok"]
@@ -29,12 +32,12 @@ class Place:
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
 class Replace:
-    """Atomically cancels `order_id`, and places an order with the same side and time in force."""
+    """Atomically gives `order_id` a new price and quantity, at the end of its queue."""
 
     market: int
     order_id: int
     new_order_id: int | None = None
-    """`None` keeps `order_id`, so that its cancel removes the order whichever replacements executed."""
+    """Signing refuses another value than `order_id`. Blocks from before rules version 7 can have one."""
     price: int
     quantity: int
     post_only: bool = False
@@ -92,9 +95,10 @@ class ScheduleCancel:
     """Microseconds since the Unix epoch. `None` clears the deadline."""
 
     @classmethod
-    def from_timeout(cls, seconds: float) -> "ScheduleCancel":
-        """Set the deadline `seconds` from now, by the local clock."""
-        return cls(deadline_us=time.time_ns() // 1000 + round(seconds * 10**6))
+    def from_timeout(cls, seconds: float, signer: "Signer | None" = None) -> "ScheduleCancel":
+        """Set the deadline `seconds` after `signer.get_time_us()`, or else after the system clock."""
+        now_us = signer.get_time_us() if signer else time.time_ns() // 1000
+        return cls(deadline_us=now_us + round(seconds * 10**6))
 
 
 BatchItem = Place | Replace | Cancel | CancelAll | Reduce | ScheduleCancel

@@ -142,15 +142,6 @@ class FormerId:
     signed_before_us: int
 
 
-@dataclass(frozen=True, slots=True)
-class SignedOrder:
-    """An order that an unconfirmed transaction places, also by a replacement."""
-
-    valid_from_us: int
-    market: int
-    order_id: int
-
-
 UnverifiedStatus = Literal["pending", "expired", "unknown"]
 
 

@@ -63,8 +63,8 @@ def test_orders_rest_fill_and_fail(localnet: Localnet, client: Client, signer: S
     def execute_operation(signer: Signer, operation: jonquil.Operation) -> jonquil.Receipt:
         return client.submit_transaction(signer.sign_operation(operation)).receipt
 
-    execute_operation(maker, Place(market=0, order_id=1, side="sell", price=12, quantity=5))
-    execute_operation(maker, Replace(market=0, order_id=1, new_order_id=2, price=10, quantity=5))
+    execute_operation(maker, Place(market=0, order_id=2, side="sell", price=12, quantity=5))
+    execute_operation(maker, Replace(market=0, order_id=2, price=10, quantity=5))
     take = Place(market=0, order_id=1, side="buy", price=11, quantity=3, time_in_force="ioc")
     fill = jonquil.Fill(maker.address, 2, "sell", 10, 3)
     assert execute_operation(signer, take) == jonquil.Success((fill,), (), 0)

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
 from unittest import mock
@@ -110,9 +111,10 @@ def test_position_stays_within_its_limit_when_every_quote_is_taken(
 
     def take_quotes() -> bool:
         # One order for each of the next blocks, because a confirmation takes several.
-        start_us = time.time_ns() // 1000
-        times_us = range(start_us, start_us + 10**6, 20_000)
-        client.submit_transactions([signer.sign_operation(take, valid_from_us=it) for it in times_us])
+        with ThreadPoolExecutor(50) as executor:
+            for _ in range(50):
+                executor.submit(client.submit_transaction, signer.sign_operation(take))
+                time.sleep(0.02)
         return get_sold_amount() >= 30
 
     with start_market_maker(localnet, owner, tmp_path / "trade.key", "--price", 1000, "--max-position", 30):

@@ -32,8 +32,9 @@ LATEST_READS = {
     "describe_change": "path",
     "propose_validator_change": "path, remove=['validator-0']",
 }
-# They return a proven commit or a node's unverified claim.
+# They return a proven commit, a node's unverified claim, or the signing time.
 OTHER_METHODS = {
+    "fetch_time_us",
     "submit_transaction",
     "submit_transactions",
     "resubmit_transaction",

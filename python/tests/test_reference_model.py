@@ -33,20 +33,22 @@ def build_replay(items: list[tuple[str, int, Json]], deposit: int) -> Replay:
     return Replay(positions, transactions, {1: 50}, {}, {1: len(items)}, genesis)
 
 
-def test_alias_outlasts_a_later_replacement_that_keeps_that_id() -> None:
-    replacement = {"op": "replace", "market": 0, "price": 1, "quantity": 0, "postOnly": False}
+def test_new_order_id_and_overtaken_operations_fail() -> None:
+    replacement = {"op": "replace", "market": 0, "orderId": 3, "price": 1, "quantity": 2, "postOnly": False}
     items: list[tuple[int, Json]] = [
         (10, build_place(3, "gtc")),
-        (20, replacement | {"orderId": 3, "newOrderId": 5}),
-        (40, replacement | {"orderId": 5, "newOrderId": 5}),
-        (30, {"op": "cancel", "market": 0, "orderId": 5}),
+        (5, replacement | {"newOrderId": 3}),
+        (30, replacement | {"newOrderId": 5}),
+        (20, replacement | {"newOrderId": 3}),
+        (50, {"op": "schedule_cancel", "deadline": None}),
+        (40, {"op": "schedule_cancel", "deadline": 1000}),
     ]
     replay = build_replay(
         [(TRADER, valid_from, {"operation": operation}) for valid_from, operation in items], deposit=0
     )
-    assert replay.receipts["2"] == encode_failure("order_not_found")
-    assert replay.receipts["3"] != encode_failure("order_not_found")
-    assert not replay.get_state(1).orders
+    assert replay.receipts["1"] == replay.receipts["5"] == encode_failure("order_voided")
+    assert replay.receipts["2"] == encode_failure("order_id_changed")
+    assert [(it.order_id, it.quantity) for it in replay.get_state(1).orders.values()] == [(3, 2)]
 
 
 def test_allowance_below_its_deposits_covers_a_fee_of_zero_but_no_deposit() -> None:

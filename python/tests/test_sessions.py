@@ -226,43 +226,52 @@ def test_each_command_has_its_own_session(
     assert len({item.nonce for item in envelopes}) == 5
 
 
-def test_command_cancels_an_order_that_was_signed_with_a_fast_clock(
+def test_command_with_a_fast_clock_is_ordered_before_a_later_cancel_or_refused_if_offline(
     localnet: Localnet, client: Client, tmp_path: Path
 ) -> None:
     command_line = CommandLine(localnet, tmp_path)
-    library_path = compile_clock_offset(tmp_path, offset_seconds=15)
-    order = command_line.sign_transaction(f"place {BID_ARGUMENTS} --side buy", LD_PRELOAD=str(library_path))
-    cancel_id = command_line.run_transaction("cancel-all")["id"]
-    assert client.submit_transaction(order).failure_reason == "order_voided"
+    library_path = str(compile_clock_offset(tmp_path, offset_seconds=60))
+    order = command_line.sign_transaction(f"place {BID_ARGUMENTS} --side buy", LD_PRELOAD=library_path)
+    with pytest.raises(jonquil.SubmissionError, match="cannot be post-dated"):
+        client.submit_transaction(order)
+    placement = command_line.run_transaction(f"place {BID_ARGUMENTS} --side buy", LD_PRELOAD=library_path)
+    cancel = command_line.run_transaction("cancel-all")
     entries = client.get_account_history(command_line.key.address).entries
-    (cancel,) = (entry.transaction for entry in entries if entry.transaction.id == cancel_id)
-    assert cancel.valid_from_us < order.valid_from_us
-    assert client.get_open_orders(command_line.key.address).orders == ()
+    valid_from_times = {entry.transaction.id: entry.transaction.valid_from_us for entry in entries}
+    assert valid_from_times[placement["id"]] < valid_from_times[cancel["id"]] < order.valid_from_us
+    assert cancel["receipt"]["orderCount"] == 1
 
 
-def test_trailing_cancel_follows_a_renaming_only_if_that_has_not_kept_the_order(
-    localnet: Localnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("offset_seconds", [12, 600])
+def test_signing_order_holds_across_steps_of_the_clock(
+    localnet: Localnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, offset_seconds: int
 ) -> None:
-    source = CLOCK_SOURCE.replace(
-        "OFFSET_SECONDS", '({ char *getenv(const char *); getenv("FAST") ? 7 : 0; })'
-    )
+    offset = f'({{ char *getenv(const char *); getenv("FAST") ? {offset_seconds} : 0; }})'
+    source = CLOCK_SOURCE.replace("OFFSET_SECONDS", offset)
     monkeypatch.setenv("LD_PRELOAD", str(compile_library(tmp_path / "clock_step.so", source)))
     script = f"""
 signer = Signer(SigningKey.derive_test_account({next(localnet.account_indexes)}), client.chain_id)
-bids = [Place(market=5, order_id=order_id, side="buy", price=1, quantity=1) for order_id in (1, 3)]
+bids = [Place(market=5, order_id=order_id, side="buy", price=1, quantity=1) for order_id in (1, 2)]
 client.submit_transaction(signer.sign_operation(bids[0]))
 os.environ["FAST"] = "1"
-ahead = list(map(signer.sign_operation, [Replace(market=5, order_id=1, price=1, quantity=2), bids[1]]))
+signed = list(map(signer.sign_operation, [CancelAll(), ScheduleCancel.from_timeout(60, signer)]))
 del os.environ["FAST"]
-for order_id in (1, 3):
-    renaming = Replace(market=5, order_id=order_id, new_order_id=9, price=1, quantity=10**15)
-    print(client.submit_transaction(signer.sign_operation(renaming)).failure_reason)
-client.submit_transactions(ahead)
-while len(client.get_account_history(signer.address).entries) < 6:
-    pass
-print([(order.order_id, order.quantity) for order in client.get_open_orders(signer.address).orders])
+signed += map(signer.sign_operation, [bids[1], ScheduleCancel(deadline_us=None)])
+print([item.failure_reason for item in client.submit_transactions(signed)])
+timeout_us = signed[1].operation.deadline_us - signer.get_time_us()
+print(len({{item.session_id for item in signed}}), timeout_us < 63e6)
+print([order.order_id for order in client.get_open_orders(signer.address).orders])
+print(client.get_cancel_deadline(signer.address).deadline_us)
 """
-    assert run_script(localnet, script) == ["insufficient_balance", "order_not_found", "[(1, 2)]"]
+    assert run_script(localnet, script) == ["[None, None, None, None]", "1 True", "[2]", "None"]
+
+
+def test_block_with_a_skip_decodes(client: Client, signer: Signer, recipient: str) -> None:
+    payments = [signer.sign_operation(Transfer(to=recipient, amount=amount)) for amount in (1, 2)]
+    height = client.submit_transaction(payments[1]).height
+    transactions = [item.transaction for item in client.get_block_transactions(height)]
+    own = [(item.is_skip, item.operation) for item in transactions if item.signer == signer.address]
+    assert own == [(True, None), (False, payments[1].operation)]
 
 
 def test_expiry_of_a_presigned_payment_names_its_missing_predecessor(
@@ -276,13 +285,3 @@ print(payments[1].to_bytes().hex())
     [encoded] = run_script(localnet, script)
     with pytest.raises(jonquil.TransactionExpiredError, match="previous transaction of its session"):
         client.submit_transaction(Transaction.from_bytes(bytes.fromhex(encoded)))
-
-
-def test_former_ids_are_decoded(localnet: Localnet, client: Client) -> None:
-    signer = Signer(localnet.allocate_key(), client.chain_id)
-    renaming = signer.open_session().sign_operation(
-        Replace(market=5, order_id=1, new_order_id=2, price=1, quantity=1)
-    )
-    cancel = signer.sign_operation(Cancel(market=5, order_id=2))
-    assert renaming.former_ids == ()
-    assert cancel.former_ids == (jonquil.FormerId(0, 5, 1, renaming.valid_from_us),)

@@ -1,7 +1,9 @@
 """Keys, signing and argument checks, without a cluster."""
 
+import json
 import pickle
 import random
+import re
 import stat
 from base64 import b64decode
 from dataclasses import replace
@@ -29,6 +31,8 @@ from jonquil import (
 KEY = SigningKey.derive_test_account(1)
 SIGNER = Signer(KEY, "ab" * 32)
 ORDER = Place(market=0, order_id=1, side="buy", price=2, quantity=3)
+# Between the envelope and the signature of version 1.
+PAYLOAD_SLICE = slice(57, -64)
 
 
 def generate_operation(generator: random.Random) -> jonquil.Operation:
@@ -38,7 +42,7 @@ def generate_operation(generator: random.Random) -> jonquil.Operation:
     items: list[jonquil.BatchItem] = [
         CancelAll(market=generator.choice([None, index]), from_order_id=a),
         Place(market=index, order_id=a, side="sell", price=b, quantity=c, time_in_force="post_only"),
-        Replace(market=index, order_id=a, new_order_id=b, price=c, quantity=d, post_only=a > b),
+        Replace(market=index, order_id=a, price=c, quantity=d, post_only=a > b),
         Cancel(market=index, order_id=a),
         jonquil.Reduce(market=index, order_id=a, quantity=b),
         jonquil.ScheduleCancel(deadline_us=generator.choice([None, a])),
@@ -65,6 +69,33 @@ def test_replacement_keeps_its_order_id_by_default() -> None:
     decoded = SIGNER.sign_operation(operation).operation
     assert isinstance(decoded, Replace) and (decoded.order_id, decoded.new_order_id) == (7, 7)
     assert {decoded} == {operation} != {replace(operation, new_order_id=0)}
+
+
+def test_new_order_id_and_post_dated_order_are_refused() -> None:
+    for signer in (SIGNER, SIGNER.open_session()):
+        with pytest.raises(ValueError, match="an order keeps its ID"):
+            signer.sign_operation(Batch([Replace(market=0, order_id=1, new_order_id=2, price=1, quantity=1)]))
+        for operation in (ORDER, jonquil.ScheduleCancel.from_timeout(60, SIGNER)):
+            with pytest.raises(ValueError, match="cannot be post-dated"):
+                signer.sign_operation(operation, valid_from_us=SIGNER.get_time_us() + 10**7)
+
+
+def test_every_kind_of_block_content_decodes() -> None:
+    vectors = json.loads((Path(__file__).parents[2] / "vectors/contents.json").read_text())
+    for case in (case for block in vectors["blocks"] for case in block["transactions"]):
+        transaction, payload = (
+            Transaction.from_bytes(b64decode(case["transaction"])),
+            case["expected"]["payload"],
+        )
+        assert (transaction.is_skip, transaction.operation is None) == (
+            case["expected"]["isSkip"],
+            not payload,
+        )
+        payload = payload or {"memo": ""}
+        assert (transaction.memo.hex(), transaction.sponsor) == (payload["memo"], payload.get("sponsor"))
+        assert (transaction.delegation is not None) == ("delegation" in payload)
+        former_ids = (jonquil.FormerId(0, 0, 8, 2**64 - 1),) if case["name"] == "former ID" else ()
+        assert transaction.former_ids == former_ids
 
 
 def test_window_and_memo_follow_the_arguments() -> None:
@@ -127,16 +158,20 @@ def test_package_reproduces_the_signing_vectors() -> None:
     key = SigningKey.from_bytes(bytes.fromhex(published["secretKey"]))
     for case in published["signing"]:
         expected = Transaction.from_bytes(b64decode(case["transaction"]))
+        assert expected.operation is not None
+        # The time of the vectors may be in the future, which only payments and removals allow.
+        is_order = re.search(r"'op': '(place|replace|schedule_cancel)'", str(case["payload"]))
         actual = Signer(
             key, published["chainId"], delegation=expected.delegation, sponsor=expected.sponsor
         ).sign_operation(
             expected.operation,
             memo=bytes.fromhex(case["payload"]["memo"]),
             nonce=int(case["nonce"]),
-            valid_from_us=case["validFrom"],
+            valid_from_us=0 if is_order else case["validFrom"],
             lifetime=(case["expiresAt"] - case["validFrom"]) / 10**6,
         )
-        assert actual.id == case["id"]
+        assert actual.to_bytes()[PAYLOAD_SLICE] == expected.to_bytes()[PAYLOAD_SLICE]
+        assert is_order or actual.id == case["id"]
 
 
 def test_valid_from_increases_across_signers_of_one_key() -> None:

@@ -17,6 +17,8 @@ export const CLOCK_SKEW_ALLOWANCE_US = 5_000_000;
 const MAX_LEAD_US = 2_000_000;
 /** A step of the system clock, a suspension or 17 minutes of drift change the lead by more. */
 export const MAX_LEAD_CHANGE_US = 1_000_000;
+/** A capped time needs a header that is this new, because the block time jumps when validators correct their clocks. */
+const MAX_HEADER_AGE_US = 2_000_000;
 
 export function readClocks(): ClockReading {
   return { monotonic: Math.floor(performance.now() * 1000), systemTime: Date.now() * 1000 };
@@ -32,9 +34,11 @@ export class ChainClock {
   #offset = -Infinity;
   #verifiedLead = Number.NaN;
   #lastValidFrom = 0;
+  #newestHeader = { blockTime: -Infinity, monotonic: -Infinity };
 
   recordHeader(blockTime: number, monotonic: number): void {
     this.#offset = Math.max(this.#offset, blockTime - scaleTime(monotonic));
+    if (blockTime > this.#newestHeader.blockTime) this.#newestHeader = { blockTime, monotonic };
   }
 
   /** The chain has just advanced, so the present lead is an error of the system clock, and no stall. */
@@ -48,13 +52,18 @@ export class ChainClock {
   }
 
   isVerified(reading: ClockReading): boolean {
+    const hasNewHeader = reading.monotonic - this.#newestHeader.monotonic <= MAX_HEADER_AGE_US;
+    return this.#isLeadVerified(reading) && (hasNewHeader || this.computeLead(reading) <= MAX_LEAD_US);
+  }
+
+  #isLeadVerified(reading: ClockReading): boolean {
     const lead = this.computeLead(reading);
     return lead <= MAX_LEAD_US || Math.abs(lead - this.#verifiedLead) <= MAX_LEAD_CHANGE_US;
   }
 
   /** Returns the system time, less what a verified lead exceeds `MAX_LEAD_US` by. */
   computeTime(reading = readClocks()): number {
-    const excess = this.isVerified(reading) ? this.computeLead(reading) - MAX_LEAD_US : 0;
+    const excess = this.#isLeadVerified(reading) ? this.computeLead(reading) - MAX_LEAD_US : 0;
     return reading.systemTime - Math.max(excess, 0);
   }
 

@@ -3,10 +3,6 @@
 use jonquil_chaos::behavior::Behavior;
 use jonquil_chaos::simulator::ViolationKind::{self, *};
 use jonquil_chaos::simulator::{Defect, Fault, RunOptions, RunReport, simulate_seed};
-use jonquil_client::build_next_window;
-use jonquil_client::session::RecentOrders;
-use jonquil_exchange::Operation;
-use jonquil_types::Timestamp;
 use rayon::prelude::*;
 
 /// Each search for a defect ends at its first detection.
@@ -50,8 +46,9 @@ fn sessions_survive_the_faults_of_clients_and_the_follower() {
         "sessions: forwarded skips",
         "sessions: early resolutions",
         "sessions: post-dated payments",
-        "sessions: former IDs",
-        "sessions: trailing cancels",
+        "sessions: capped signings",
+        "sessions: order_voided",
+        "sessions: deadline_passed",
         "sessions: final cancels",
     ];
     assert_passing(40, |seed| build_options(seed, &[]), &effects);
@@ -110,8 +107,11 @@ fn checker_catches_each_weaker_library() {
         (Defect::SkipWithoutAfter, SupersededWithoutConsent),
         (Defect::NoSkip, SessionBlocked),
         (Defect::WaitsForUnsubmitted, SessionBlocked),
-        (Defect::NoTrailingCancel, OrderOpenAfterCancel),
-        (Defect::RenamedOrders, OrderOpenAfterCancel),
+        (Defect::UncappedClock, PostDatedWindow),
+        (Defect::DecreasingValidFrom, OrderOpenAfterCancel),
+        (Defect::DecreasingValidFrom, OperationUndone),
+        (Defect::DecreasingValidFrom, FalseVoiding),
+        (Defect::DecreasingValidFrom, PaymentOrder),
     ] {
         assert_detected(defect, &[], expected);
     }
@@ -128,20 +128,4 @@ fn checker_catches_floors_that_a_start_loses() {
         let faults = [Fault::CrashAll, Fault::ConnectionReset, Fault::GossipLoss, Fault::DelaySpike];
         assert_detected(defect, &faults, DuplicateTransaction);
     }
-}
-
-#[test]
-fn order_between_two_clock_steps_gets_a_trailing_cancel() {
-    let (mut orders, mut valid_from) = (RecentOrders::default(), Timestamp(0));
-    let mut record_signing = |seconds: u64, operation| {
-        let now = Timestamp(seconds * 1_000_000);
-        valid_from = build_next_window(valid_from, now).valid_from;
-        (valid_from, orders.record_operation(0, valid_from, &operation, &[], now).list_cancels(None))
-    };
-    let build_cancel = |order_id| Operation::Cancel { market: 0, order_id };
-    record_signing(1004, build_cancel(2));
-    let (order_time, _) = record_signing(1000, Operation::build_replacement(0, 1, 1, 1));
-    record_signing(1009, build_cancel(2));
-    let (cancel_time, trailing_cancels) = record_signing(1003, build_cancel(1));
-    assert!(cancel_time > order_time || !trailing_cancels.is_empty(), "no trailing cancel");
 }

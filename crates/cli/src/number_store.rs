@@ -17,11 +17,6 @@ pub fn lock_file(path: &Path) -> io::Result<File> {
 
 /// Replaces the number in `path` with the result of `update`, and returns that. A missing file holds 0.
 pub fn update_number(path: &Path, update: impl FnOnce(u64) -> u64) -> Result<u64> {
-    update_and_lock_number(path, update).map(|(number, _lock)| number)
-}
-
-/// [`update_number`] that also returns the file, whose lock lasts until it is dropped.
-pub fn update_and_lock_number(path: &Path, update: impl FnOnce(u64) -> u64) -> Result<(u64, File)> {
     let update_file = || {
         let (mut file, mut text) = (lock_file(path)?, String::new());
         file.read_to_string(&mut text)?;
@@ -34,7 +29,7 @@ pub fn update_and_lock_number(path: &Path, update: impl FnOnce(u64) -> u64) -> R
             file.write_all_at(format!("{number:20}\n").as_bytes(), 0)?;
             file.sync_all()?;
         }
-        anyhow::Ok((number, file))
+        anyhow::Ok(number)
     };
     update_file().with_context(|| format!("state file {}", path.display()))
 }

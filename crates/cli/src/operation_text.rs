@@ -29,7 +29,8 @@ pub fn format_operation(units: &Units, signer: Address, operation: &Operation) -
             format_terms(units, market, price, quantity)
         ),
         Operation::Replace { market, order_id, new_order_id, price, quantity, post_only } => format!(
-            "replace order {order_id} in market {market} with order {new_order_id}: {}{}",
+            "replace order {order_id} in market {market}{}: {}{}",
+            if new_order_id == order_id { String::new() } else { format!(" with order {new_order_id}") },
             format_terms(units, market, price, quantity),
             if post_only { " post_only" } else { "" }
         ),

@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::cell::Cell;
 use std::fmt::Display;
-use std::fs::File;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -13,8 +12,8 @@ use clap::Args;
 use futures_util::future::join_all;
 use jonquil_client::units::{UnitError, Units};
 use jonquil_client::{
-    BlockDetail, Client, ClientConfig, ClientError, ErrorKind, HistoryRange, VerifiedHeader,
-    build_next_window,
+    BlockDetail, Client, ClientConfig, ClientError, DEFAULT_LIFETIME, ErrorKind, HistoryRange,
+    TransactionSigner, VerifiedHeader,
 };
 use jonquil_exchange::MarketId;
 use jonquil_types::testing::{derive_account_key, parse_network_seed};
@@ -25,7 +24,7 @@ use serde_json::Value;
 use crate::change_store::{load_changes, remove_orphaned_changes, store_changes};
 use crate::files::read_json_file;
 use crate::launcher::DEFAULT_ENDPOINT;
-use crate::number_store::{update_and_lock_number, update_number};
+use crate::number_store::update_number;
 use crate::output::print_output;
 
 #[derive(Debug, Args)]
@@ -43,7 +42,7 @@ pub struct SessionOptions {
     pub endpoints: Vec<String>,
     #[command(flatten)]
     tls: TlsOptions,
-    /// Directory of each chain's verified height, validator changes and recent orders [default: ~/.local/state/jonquil]
+    /// Directory of each chain's verified height, validator changes and last valid_from [default: ~/.local/state/jonquil]
     #[arg(long, value_name = "DIR", env = "JONQUIL_STATE_DIR")]
     state_dir: Option<PathBuf>,
     /// Print JSON
@@ -75,12 +74,6 @@ pub struct Session {
     /// The files hold at least this height and this epoch, so a stream does not open them for each line.
     stored_progress: Cell<(Height, Epoch)>,
     is_json: bool,
-}
-
-/// No other command with the same state directory reserves a window until this is dropped.
-pub struct ReservedWindow {
-    pub window: ValidityWindow,
-    _lock: File,
 }
 
 fn get_progress(client: &Client) -> (Height, Epoch) {
@@ -163,22 +156,16 @@ impl Session {
         }
     }
 
-    /// Returns the path of the chain's file with `extension` in the state directory.
-    pub fn get_state_path(&self, extension: &str) -> PathBuf {
-        self.height_path.with_extension(extension)
-    }
-
     /// Returns a window that starts after that of every earlier command with this state directory.
-    pub fn reserve_window(&self) -> Result<ReservedWindow> {
-        let mut window = None;
+    pub fn reserve_window(&self, signer: &TransactionSigner) -> Result<ValidityWindow> {
+        let mut result = None;
         // The clock is read under the lock, so that a long wait for it does not look like a step back.
-        let (_, lock) = update_and_lock_number(&self.get_state_path("valid_from"), |last_valid_from| {
-            window
-                .insert(build_next_window(Timestamp(last_valid_from), Timestamp::read_system_clock()))
-                .valid_from
-                .0
+        update_number(&self.height_path.with_extension("valid_from"), |last_valid_from| {
+            signer.raise_last_valid_from(Timestamp(last_valid_from));
+            let window = result.insert(signer.reserve_window(DEFAULT_LIFETIME));
+            window.as_ref().map_or(last_valid_from, |window| window.valid_from.0)
         })?;
-        Ok(ReservedWindow { window: window.expect("the update has run"), _lock: lock })
+        Ok(result.expect("the update has run")?)
     }
 
     fn store_progress(&self) -> Result<()> {

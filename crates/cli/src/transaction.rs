@@ -3,16 +3,13 @@
 pub mod decoding;
 mod orders;
 pub mod receipt;
-mod trailing_cancels;
 
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, Subcommand};
-use futures_util::FutureExt;
 use jonquil_client::units::{Amount, Units};
 use jonquil_client::{Client, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{
@@ -20,15 +17,12 @@ use jonquil_exchange::{
     TimeInForce, check_payload,
 };
 use jonquil_node::read_key_file;
-use jonquil_types::{Address, Timestamp, Transaction};
+use jonquil_types::{Address, Transaction};
 use serde_json::json;
 
 use self::decoding::{DecodeArguments, decode_transaction, parse_transaction};
 use self::orders::{convert_items, convert_terms, read_items};
 use self::receipt::format_receipt;
-use self::trailing_cancels::{
-    record_receipt, record_signing, sign_trailing_cancels, submit_trailing_cancels,
-};
 use crate::session::{AccountName, Session, SessionOptions};
 
 pub const TRANSFER_EXAMPLE: &str =
@@ -82,14 +76,14 @@ pub enum TransactionCommand {
         #[command(flatten)]
         options: SigningOptions,
     },
-    /// Atomically replace an open order; the new one has the same side and time in force
+    /// Atomically change the price and the quantity of an open order, which keeps its ID
     #[command(after_help = "Example:\n  \
         jonquil tx replace --account 0 --market 3 --order-id 1 --price 10051 --quantity 7")]
     Replace {
         #[command(flatten)]
         order: OrderName,
-        /// Another ID for the new order. Until the replacement is confirmed, cancel both IDs [default: --order-id]
-        #[arg(long, value_name = "ID")]
+        /// Only explains that an order keeps its ID
+        #[arg(long, hide = true)]
         new_order_id: Option<OrderId>,
         #[command(flatten)]
         limit: OrderLimit,
@@ -124,7 +118,7 @@ pub enum TransactionCommand {
         /// Number of the market, or symbol of its asset [default: all markets]
         #[arg(long)]
         market: Option<String>,
-        /// Keep the orders whose ID and alias are lower
+        /// Keep the orders whose ID is lower
         #[arg(long, value_name = "ID", default_value_t = 0)]
         from_order_id: OrderId,
         #[command(flatten)]
@@ -133,7 +127,7 @@ pub enum TransactionCommand {
     /// Cancel all orders of the account at a block time, unless this is renewed or cleared before
     #[command(after_help = "Example:\n  jonquil tx schedule-cancel --account 0 --after 5s")]
     ScheduleCancel {
-        /// Time from now, by the local clock, to the deadline
+        /// Time from now to the deadline
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, required_unless_present = "clear")]
         after: Option<Duration>,
         /// Remove the deadline
@@ -339,11 +333,11 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
             .await
         }
         TransactionCommand::ScheduleCancel { after, options, .. } => {
-            let compute_deadline = |after| Timestamp::read_system_clock() + after;
-            run_operation(options, |_, _| {
-                Ok(Operation::ScheduleCancel { deadline: after.map(compute_deadline) })
-            })
-            .await
+            let (session, signer) = open_signer(&options).await?;
+            verify_clock(&session, &options).await?;
+            let deadline = after.map(|after| signer.get_time().map(|time| time + after)).transpose()?;
+            let operation = Operation::ScheduleCancel { deadline };
+            sign_and_submit(&session, &signer, &options, (operation, Units::default())).await
         }
         TransactionCommand::Batch { items: path, mode, options } => {
             let describe_failure = || format!("cannot read the batch in {}", path.display());
@@ -399,13 +393,10 @@ async fn find_delegation(session: &Session, account: Address, key: Address) -> R
     answer.value.find_delegation(key).with_context(|| format!("{key} is not a trade key of {account}"))
 }
 
-async fn run_operation(
-    options: SigningOptions,
-    build_operation: impl Fn(&Session, &Units) -> Result<Operation>,
-) -> Result<()> {
+async fn open_signer(options: &SigningOptions) -> Result<(Session, TransactionSigner)> {
     let session = Session::new(&options.session)?;
-    let key = match options.key {
-        Some(path) => read_key_file(&path)?,
+    let key = match &options.key {
+        Some(path) => read_key_file(path)?,
         None => session.derive_key(options.account.context("pass --key or --account")?)?,
     };
     let mut signer = TransactionSigner::new(key, session.client.get_chain_id());
@@ -420,47 +411,46 @@ async fn run_operation(
     if let Some(name) = options.sponsor {
         signer = signer.with_sponsor(session.resolve_address(name)?);
     }
-    let (operation, units) = session.convert_input(|units| build_operation(&session, units)).await?;
-    let memo = options.memo.unwrap_or_default();
-    let reserved = session.reserve_window()?;
-    let window = reserved.window;
-    let payload = signer.build_payload(operation.clone(), memo.as_bytes());
-    check_payload(&payload.to_bytes())?;
-    let (former_ids, missed) = record_signing(&session, &signer, reserved, &payload, !options.sign_only)?;
-    let stating_signer = signer.clone().with_former_ids(former_ids);
-    // As in the library, a signer that does not submit signs version 1, which any relay can decode.
-    let transaction = match options.sign_only {
-        true => stating_signer.sign_in_window(operation.clone(), memo.as_bytes(), window)?,
-        false => stating_signer.open_session().sign_in_window(operation.clone(), memo.as_bytes(), window)?,
-    };
-    let trailing_cancels = sign_trailing_cancels(&signer, &missed, None, "")?;
-    // These are only printed, for a command that does not get the receipt.
-    let condition = " if this transaction succeeds or fails with order_not_found";
-    sign_trailing_cancels(&signer, &missed, Some(&Receipt::EMPTY_SUCCESS), condition)?;
+    Ok((session, signer))
+}
+
+async fn run_operation(
+    options: SigningOptions,
+    build_operation: impl Fn(&Session, &Units) -> Result<Operation>,
+) -> Result<()> {
+    let (session, signer) = open_signer(&options).await?;
+    let converted = session.convert_input(|units| build_operation(&session, units)).await?;
+    sign_and_submit(&session, &signer, &options, converted).await
+}
+
+/// With `--sign-only` the command needs no node, and signs by the system clock.
+async fn verify_clock(session: &Session, options: &SigningOptions) -> Result<()> {
     if options.sign_only {
+        session.client.mark_closed();
+    } else {
+        session.client.fetch_time().await?;
+    }
+    Ok(())
+}
+
+async fn sign_and_submit(
+    session: &Session,
+    signer: &TransactionSigner,
+    options: &SigningOptions,
+    (operation, units): (Operation, Units),
+) -> Result<()> {
+    let memo = options.memo.as_deref().unwrap_or_default().as_bytes();
+    check_payload(&signer.build_payload(operation.clone(), memo).to_bytes())?;
+    verify_clock(session, options).await?;
+    let window = session.reserve_window(signer)?;
+    // As in the library, a signer that does not submit signs version 1, which any relay can decode.
+    if options.sign_only {
+        let transaction = signer.sign_in_window(operation, memo, window)?;
         let encoded = encode_transaction(&transaction);
         return session.print_result(&json!({"id": transaction.get_id(), "transaction": encoded}), &encoded);
     }
-    let receipt = OnceLock::new();
-    let submit = |client: &Client, transaction| {
-        client.submit_transaction(transaction).inspect(|outcome| {
-            if let Outcome::Confirmed(confirmation) = outcome {
-                _ = receipt.set(confirmation.decode_receipt());
-            }
-        })
-    };
-    // The caller's transaction is queued first, because the payer may be able to cover only one.
-    let (result, trailing_result) = futures_util::future::join(
-        submit_transaction(&session, &units, transaction.clone(), submit),
-        submit_trailing_cancels(&session, trailing_cancels),
-    )
-    .await;
-    if let Some(receipt) = receipt.into_inner().transpose()? {
-        record_receipt(&session, &signer, &transaction, &receipt)?;
-        submit_trailing_cancels(&session, sign_trailing_cancels(&signer, &missed, Some(&receipt), "")?)
-            .await?;
-    }
-    trailing_result.and(result)
+    let transaction = signer.open_session().sign_in_window(operation, memo, window)?;
+    submit_transaction(session, &units, transaction, Client::submit_transaction).await
 }
 
 fn encode_transaction(transaction: &Transaction) -> String {

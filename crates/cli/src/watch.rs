@@ -7,7 +7,7 @@ use jonquil_client::{
     AccountFill, AccountOrderEnd, BookStream, BookUpdate, ClientError, Stream, Verified, VerifiedHeader,
 };
 use jonquil_exchange::{FeeIncome, LevelChange, MarketId, PriceLevel, Side, Trade};
-use jonquil_types::Height;
+use jonquil_types::{Address, Height};
 use serde_json::{Value, json};
 
 use crate::account_entries::{format_entries, format_order_end};
@@ -129,14 +129,14 @@ async fn watch_topic(
             let stream = client.subscribe_market_fills(market, from_height).await?;
             printer
                 .print_stream(stream, |units, _, trades| {
-                    format_fills(units, trades.into_iter().map(add_market).collect())
+                    format_fills(units, None, trades.into_iter().map(add_market).collect())
                 })
                 .await
         }
         WatchCommand::Fills { account, .. } => {
             let address = session.resolve_address(account.expect("clap requires --market or --account"))?;
             let stream = client.subscribe_account_fills(address, from_height).await?;
-            printer.print_stream(stream, |units, _, fills| format_fills(units, fills)).await
+            printer.print_stream(stream, |units, _, fills| format_fills(units, Some(address), fills)).await
         }
         WatchCommand::OrderEnds { account, .. } => {
             let stream = client.subscribe_order_ends(session.resolve_address(account)?, from_height).await?;
@@ -233,14 +233,18 @@ fn format_fees(units: &Units, fees: Vec<FeeIncome>) -> Output {
     (json!({"fees": fees}), fees.iter().map(format_income).collect())
 }
 
-fn format_fills(units: &Units, fills: Vec<AccountFill>) -> Output {
+/// A line has the role and the side of `account`, or else of the taker.
+fn format_fills(units: &Units, account: Option<Address>, fills: Vec<AccountFill>) -> Output {
     let format_fill = |AccountFill { market, trade }: &AccountFill| {
         let Trade { quantity, price, taker, taker_order_id, maker, maker_order_id, .. } = trade;
-        let side = trade.maker_side.get_opposite();
+        let (side, role) = match account {
+            Some(account) if account == *maker => (trade.maker_side, "maker"),
+            _ => (trade.maker_side.get_opposite(), "taker"),
+        };
         let terms = format_terms(units, *market, *price, *quantity);
         let fees = format_fill_fees(units, Some(*market), trade.maker_side, trade.fees);
         let line = format!(
-            "market {market}  {side} {terms}  \
+            "market {market}  {side} {terms} as {role}  \
              taker {taker} order {taker_order_id}  maker {maker} order {maker_order_id}  {fees}"
         );
         line.trim_end().to_owned()

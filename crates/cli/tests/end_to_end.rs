@@ -2,8 +2,11 @@
 
 mod support;
 
+use std::time::Duration;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
-use jonquil_types::{Timestamp, testing};
+use jonquil_exchange::{Operation, Payload};
+use jonquil_types::{Timestamp, ValidityWindow, testing};
 use serde_json::{Value, json};
 use support::fault_load::{FaultLoad, HISTORY_FILES};
 use support::{Cluster, TIMEOUT, Workspace, start_cluster, wait_until, wait_until_active};
@@ -33,12 +36,20 @@ fn payments_orders_and_queries_are_verified() {
     let market = workspace.run_json("query account 0")["balances"][1]["asset"].as_u64().unwrap() - 1;
     let order = format!("--market {market} --order-id 1");
     workspace.run_json(&format!("tx place --account 0 {order} --side sell --price 12 --quantity 5"));
-    workspace.run_json(&format!("tx replace --account 0 {order} --new-order-id 2 --price 10 --quantity 4"));
+    workspace.run_json(&format!("tx replace --account 0 {order} --price 10 --quantity 4"));
     let buy = format!("tx place --key alice.key {order} --side buy --price 11 --quantity 7");
     workspace.assert_failure(&format!("{buy} --time-in-force post_only"), "crosses the book");
     let fill = workspace.run_json(&buy)["receipt"]["fills"][0].clone();
-    assert_eq!([&fill["makerOrderId"], &fill["price"], &fill["quantity"]], ["2", "10", "4"]);
+    assert_eq!([&fill["makerOrderId"], &fill["price"], &fill["quantity"]], ["1", "10", "4"]);
     assert_eq!(get_balance(workspace, &address), json!({"asset": 0, "free": "927", "held": "33"}));
+    for (filter, expected) in [
+        ("--account 0".to_owned(), "sell 4 at 10 as maker"),
+        (format!("--account {address}"), "buy 4 at 10 as taker"),
+        (format!("--market {market}"), "buy 4 at 10 as taker"),
+    ] {
+        let output = workspace.run_command(&format!("watch fills {filter} --from-height 1 --count 1"));
+        assert!(String::from_utf8_lossy(&output.stdout).contains(expected), "{filter}: {output:?}");
+    }
     let book = workspace.run_json(&format!("query book {market}"));
     assert_eq!(
         [&book["bids"], &book["asks"]],
@@ -121,58 +132,51 @@ fn valid_from_increases_across_commands_unless_that_would_delay_them() {
 }
 
 #[test]
-fn trailing_cancel_follows_a_renaming_only_if_that_has_not_kept_the_order() {
-    let Cluster { workspace, .. } = &start_cluster();
+fn command_that_follows_a_fast_clock_is_not_delayed_and_a_new_order_id_is_refused() {
+    let Cluster { workspace, localnet } = &start_cluster();
+    let path = workspace.get_path(&format!("state/{}.valid_from", localnet.get_genesis().compute_chain_id()));
     workspace.run_json("tx place --account 3 --market 0 --order-id 1 --side buy --price 1 --quantity 1");
-    let mut paths =
-        std::fs::read_dir(workspace.get_path("state")).unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.find(|path| path.extension() == Some("orders".as_ref())).unwrap();
-    for (order_id, reason, expected_warning_count) in [(1, "balance", 1), (7, "open order", 2)] {
-        // An earlier command has signed the order with a clock that was 7 s ahead.
-        let valid_from = Timestamp::read_system_clock().0 + 2_000_000;
-        let orders = serde_json::json!([{"valid_from": valid_from, "market": 0, "order_id": order_id}]);
-        std::fs::write(&path, orders.to_string()).unwrap();
-        let output = workspace.run_command(&format!(
-            "tx replace --account 3 --market 0 --order-id {order_id} --new-order-id 2 --price 4000000000 --quantity 4000000000"
-        ));
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert!(message.contains(reason), "{message}");
-        assert_eq!(message.matches("clock was ahead").count(), expected_warning_count, "{message}");
-        assert_eq!(get_balance(workspace, "3")["held"], "1");
+    let replacement = "tx replace --account 3 --market 0 --order-id 1 --price 2 --quantity 1 --new-order-id";
+    let stored = std::fs::read(&path).unwrap();
+    for options in ["", "--sign-only", "--endpoints 127.0.0.1:1"] {
+        workspace.assert_failure(&format!("{replacement} 2 {options}"), "an order keeps its ID");
     }
+    workspace.assert_failure(&format!("{replacement} 1 --endpoints 127.0.0.1:1"), "nothing was signed");
+    assert_eq!((std::fs::read(&path).unwrap(), &get_balance(workspace, "3")["held"]), (stored, &json!("1")));
+
+    // A command with --sign-only had a clock that was 100 s ahead.
+    std::fs::write(&path, (Timestamp::read_system_clock().0 + 100_000_000).to_string()).unwrap();
+    workspace.run_json(&format!("{replacement} 1"));
+    assert_eq!(get_balance(workspace, "3")["held"], "2");
 }
 
 #[test]
-fn command_cancels_the_new_id_of_an_earlier_command_that_was_refused() {
-    let Cluster { workspace, .. } = &start_cluster();
-    workspace.run_json("tx place --account 4 --market 0 --order-id 1 --side buy --price 1 --quantity 1");
-    let renaming = "tx replace --account 4 --market 0 --order-id 1 --new-order-id 2 --price 1 --quantity 1";
-    workspace.assert_failure(&format!("{renaming} --endpoints 127.0.0.1:1"), "refused");
-    let id = workspace.run_json("tx cancel --account 4 --market 0 --order-id 2")["id"].clone();
-    let query = format!("query transaction {}", id.as_str().unwrap());
-    assert_eq!(workspace.run_json(&query)["payload"]["formerIds"][0]["orderId"], "1");
-    assert!(workspace.run_json("query history 4").to_string().contains("formerIds"));
-    assert_eq!(get_balance(workspace, "4")["held"], "0");
-}
-
-#[test]
-fn damaged_state_files_block_no_cancel() {
-    let Cluster { workspace, .. } = &start_cluster();
-    for content in ["", "[[[0, 1"] {
-        workspace.run_json("tx place --account 5 --market 0 --order-id 1 --side buy --price 1 --quantity 1");
-        let mut paths =
-            std::fs::read_dir(workspace.get_path("state")).unwrap().map(|entry| entry.unwrap().path());
-        let path = paths.find(|path| path.extension() == Some("orders".as_ref())).unwrap();
-        for extension in ["orders", "renamings"] {
-            std::fs::write(path.with_extension(extension), content).unwrap();
-        }
-        for expected_count in [2, 0] {
-            let output = workspace.run_command("tx cancel-all --account 5");
-            assert!(output.status.success());
-            assert_eq!(String::from_utf8_lossy(&output.stderr).matches("is damaged").count(), expected_count);
-        }
-        assert_eq!(get_balance(workspace, "5")["held"], "0");
+fn node_refuses_a_new_order_id_and_a_post_dated_order_but_not_a_post_dated_cancel() {
+    let Cluster { workspace, localnet } = &start_cluster();
+    let build_submission = |lead, operation: Operation| {
+        let (chain_id, time) =
+            (localnet.get_genesis().compute_chain_id(), Timestamp::read_system_clock() + lead);
+        let window = ValidityWindow { valid_from: time, expires_at: time + TIMEOUT };
+        let (key, payload) = (testing::derive_account_key(0, 4), Payload::from(operation).to_bytes());
+        let transaction = jonquil_types::Transaction::sign_payload(&key, chain_id, time.0, window, &payload);
+        format!("tx submit {}", BASE64_STANDARD.encode(transaction.unwrap().as_bytes()))
+    };
+    let renaming = Operation::Replace {
+        market: 0,
+        order_id: 1,
+        new_order_id: 2,
+        price: 1,
+        quantity: 1,
+        post_only: false,
+    };
+    workspace.assert_failure(&build_submission(Duration::ZERO, renaming), "an order keeps its ID");
+    for operation in [Operation::build_replacement(0, 1, 1, 1), Operation::ScheduleCancel { deadline: None }]
+    {
+        workspace
+            .assert_failure(&build_submission(Duration::from_secs(60), operation), "cannot be post-dated");
     }
+    let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
+    workspace.run_json(&build_submission(Duration::from_secs(3), cancel_all));
 }
 
 #[test]

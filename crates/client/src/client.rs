@@ -10,6 +10,7 @@ use jonquil_exchange::MarketId;
 use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, hash_value};
 use tokio::sync::watch;
 
+use crate::clock::process::ClientRegistration;
 use crate::confirmations::UnprovenStore;
 use crate::connection::Purpose;
 use crate::driver::Driver;
@@ -19,7 +20,6 @@ use crate::id_lists::IdListCache;
 use crate::page_sources::PageSources;
 use crate::recency::TipPolls;
 use crate::routing::{EndpointIndex, RouteId, Router};
-use crate::session::registry::ClientRegistration;
 use crate::unsent::get_signing_count;
 use crate::{ClientConfig, ClientError, EndpointAddress, VerifiedHeader, Verifier};
 
@@ -146,6 +146,7 @@ impl Client {
         }
         let addresses = EndpointAddress::parse_list(endpoints, &config)?;
         let names = Vec::from_iter(addresses.iter().map(|address| address.name.clone()));
+        let registration = ClientRegistration::new(trusted.chain_id, genesis, endpoints, &config);
         let context = Arc::new(Context {
             endpoints: addresses.into_iter().map(EndpointState::new).collect(),
             driver: Driver::new(Router::new(&names, &config, genesis.block_interval)),
@@ -155,7 +156,7 @@ impl Client {
             chain: get_chain_cache(trusted),
             unproven: Mutex::default(),
             first_signing_number: get_signing_count(),
-            registration: ClientRegistration::new(),
+            registration,
             highest_height: 0.into(),
         });
         let max_read_attempt_count = context.config.max_read_attempt_count;
@@ -202,7 +203,7 @@ impl Client {
     }
 
     /// Declares that this client and its clones submit nothing more, as dropping them does. A process without an open
-    /// client signs version 1.
+    /// client of a chain signs version 1 for it, by the system clock.
     pub fn mark_closed(&self) {
         self.context.registration.release_client();
     }

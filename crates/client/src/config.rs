@@ -8,7 +8,7 @@ use jonquil_types::Committee;
 /// The longest block interval to which the timeouts apply unscaled.
 pub(crate) const REFERENCE_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClientConfig {
     /// Timeout of each TCP handshake, and then of the WebSocket handshake.
     pub connect_timeout: Duration,

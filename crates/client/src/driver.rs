@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use jonquil_api::locks::Mutex;
-use jonquil_types::{MonotonicTime, Now, Timestamp, Transaction, TransactionId};
+use jonquil_types::{MonotonicTime, Now, Transaction, TransactionId};
 use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -120,13 +120,11 @@ impl Context {
         WaitGuard(self, route)
     }
 
-    /// `observer` gets the completion too.
     pub fn start_submission(
         self: &Arc<Self>,
         route: RouteId,
         transaction: Transaction,
         session: Option<Session>,
-        observer: Option<oneshot::Sender<Completion>>,
     ) -> oneshot::Receiver<Completion> {
         let id = transaction.get_id();
         let is_foreign = session.is_none() && transaction.get_after().is_some();
@@ -138,7 +136,7 @@ impl Context {
         if is_foreign {
             state.missing_predecessor_counts.entry(id).or_default();
         }
-        state.waiters.entry(id).or_default().extend(observer.into_iter().chain([sender]));
+        state.waiters.entry(id).or_default().push(sender);
         self.apply_event(&mut state, event, None);
         receiver
     }
@@ -154,7 +152,7 @@ impl Context {
         }
         state.router.handle_event(
             event,
-            Now { monotonic: self.driver.read_time(), wall: Timestamp::read_system_clock() },
+            Now { monotonic: self.driver.read_time(), wall: self.registration.clock.read_time() },
         );
         self.perform_actions(state, delivery);
     }

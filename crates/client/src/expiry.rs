@@ -10,14 +10,13 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use jonquil_api::BlockDetail;
 use jonquil_api::locks::Mutex;
-use jonquil_types::{Epoch, Height, Timestamp, Transaction, TransactionId, ValidityWindow};
+use jonquil_types::{Epoch, Height, Transaction, TransactionId, ValidityWindow};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::ancestry::Ancestry;
 use crate::id_lists::{get_prefix, is_pruned};
 use crate::routing::Router;
-use crate::trailing_cancels::OrderTracking;
 use crate::{Client, ClientError, Outcome, TransactionLookup, VerifiedHeader};
 
 /// Time between two scans. The requests of that time share the next one.
@@ -60,22 +59,12 @@ impl Request {
 impl Client {
     /// Waits for the end of the validity window of `transaction`, and then verifies whether it was
     /// included. Sends it nowhere. The outcome is `Confirmed`, `Expired` or `Unknown`.
-    /// A confirmation releases the trailing cancels that wait for its receipt.
     pub fn resolve_transaction(
         &self,
         transaction: &Transaction,
     ) -> impl Future<Output = Outcome> + Send + use<> {
-        let tracking = OrderTracking::find_for(self.get_chain_id(), transaction);
         let (client, transaction) = (self.clone(), transaction.clone());
-        async move {
-            let outcome = client.verify_outcome(&transaction, None).await;
-            if let (Some(tracking), Outcome::Confirmed(confirmation)) = (tracking, &outcome) {
-                let cancels = tracking.record_confirmation(confirmation);
-                client.context.submit_trailing_cancels(client.route.id, &cancels);
-                Box::pin(client.wait_for_trailing_cancels(&cancels)).await;
-            }
-            outcome
-        }
+        async move { client.verify_outcome(&transaction, None).await }
     }
 
     /// Every `Expired` of the library comes from here. `successor_id` is a confirmed transaction of the same session with
@@ -88,7 +77,8 @@ impl Client {
         if !self.is_authentic(transaction) {
             return Outcome::Unknown(ClientError::InvalidSignature);
         }
-        let remaining_time = transaction.get_window().expires_at - Timestamp::read_system_clock();
+        let remaining_time =
+            transaction.get_window().expires_at - self.context.registration.clock.read_time();
         let deadline = Instant::now() + remaining_time + self.context.config.expiry_timeout;
         if !remaining_time.is_zero() && successor_id.is_none() {
             sleep(remaining_time).await;
@@ -162,7 +152,7 @@ impl Client {
 
     /// Ends each window after the block of the request's successor.
     async fn shorten_windows(&self, requests: &mut [Request]) {
-        let (now, mut groups) = (Timestamp::read_system_clock(), BTreeMap::<_, Vec<_>>::new());
+        let (now, mut groups) = (self.context.registration.clock.read_time(), BTreeMap::<_, Vec<_>>::new());
         for request in requests {
             request.successor_id.take_if(|_| request.window.expires_at <= now);
             if let Some(id) = request.successor_id {

@@ -8,6 +8,7 @@ mod block_proofs;
 mod book;
 pub mod changes;
 mod client;
+mod clock;
 mod config;
 mod confirmations;
 mod connection;
@@ -43,7 +44,6 @@ mod small_map;
 mod stream;
 mod submission;
 mod topics;
-mod trailing_cancels;
 pub mod units;
 mod unsent;
 mod validators;
@@ -52,6 +52,7 @@ pub mod verification;
 pub use ancestry::UnlinkedBlock;
 pub use book::{BookStream, BookUpdate};
 pub use client::Client;
+pub use clock::{ClockPoll, DEFAULT_LIFETIME, SigningClock, build_default_window, build_next_window};
 pub use config::ClientConfig;
 pub use details::TransactionDetails;
 pub use endpoint_address::EndpointAddress;
@@ -62,12 +63,8 @@ pub use jonquil_api::{
     ValidatorState,
 };
 pub use order_status::*;
-pub use session::SignedOrder;
 pub use session::registry::adopt_transaction;
-pub use signing::{
-    DEFAULT_LIFETIME, SessionSigner, SigningError, TransactionSigner, build_default_window,
-    build_next_window, reserve_lifetime, reserve_window,
-};
+pub use signing::{SessionSigner, SigningError, TransactionSigner};
 pub use stream::Stream;
 pub use submission::{Delivery, FOREIGN_PREDECESSOR_ADVICE, Outcome, SubmissionTrace};
 pub use topics::AccountFill;

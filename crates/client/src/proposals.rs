@@ -237,6 +237,7 @@ fn check_market_range(units: &Units, &Market { market, tick_size, lot_size, rule
 /// Refuses an asset or a market in which realistic values do not fit, unless `current` has it with the same units.
 pub fn check_listings(current: &ChainParameters, next: &ChainParameters) -> Result<()> {
     current.check_price_scales(next)?;
+    current.check_decimals(next)?;
     let (old_units, units) = (Units::new(current), Units::new(next));
     for market in &next.markets {
         let symbol = units.get_quantity_unit(market.market).symbol;

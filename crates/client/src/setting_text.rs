@@ -22,7 +22,7 @@ fn format_both_forms(unit: Unit, value: u64) -> String {
     }
 }
 
-fn describe_setting(setting: Setting, old_units: &Units, units: &Units) -> String {
+fn describe_setting(setting: Setting, units: &Units) -> String {
     let format_quote = |amount| format_both_forms(units.get_asset_unit(QUOTE_ASSET), amount);
     let format_market = |market| match units.get_quantity_unit(market).symbol {
         "" => format!("market {market}"),
@@ -32,14 +32,7 @@ fn describe_setting(setting: Setting, old_units: &Units, units: &Units) -> Strin
         Setting::Asset(asset, definition) => {
             let (AssetDefinition { symbol, decimals, .. }, issuer) =
                 (&definition, format_issuer(&definition));
-            let (old, new) = (old_units.get_asset_unit(asset), units.get_asset_unit(asset));
-            let mut line =
-                format!("define asset {asset} as {symbol:?} with {decimals} decimals and issuer {issuer}");
-            if !old.symbol.is_empty() && old.decimals != new.decimals {
-                let (before, after) = (old.format_amount(1u64), new.format_amount(1u64));
-                line += &format!("\nwarning: integers stay, so each {before} becomes {after}");
-            }
-            line
+            format!("define asset {asset} as {symbol:?} with {decimals} decimals and issuer {issuer}")
         }
         Setting::Market(MarketSizes { market, tick_size, lot_size }) => format!(
             "list market {market} for asset {} with tick {} and lot {}",
@@ -70,10 +63,10 @@ fn describe_setting(setting: Setting, old_units: &Units, units: &Units) -> Strin
 /// either validated or escaped.
 pub fn describe_settings(change: &ParameterChange, current: Option<&ChainParameters>) -> Result<String> {
     let next = current.map(|current| current.clone().apply_change(change)).transpose()?;
-    let [old_units, units] = [current, next.as_ref()].map(|it| it.map(Units::new).unwrap_or_default());
+    current.zip(next.as_ref()).map(|(current, next)| current.check_decimals(next)).transpose()?;
+    let units = next.as_ref().map(Units::new).unwrap_or_default();
     let interval =
         change.get_block_interval().map(|it| format!("set block_interval to {}", format_duration(it)));
-    let lines =
-        decode_settings(&change.settings)?.into_iter().map(|it| describe_setting(it, &old_units, &units));
+    let lines = decode_settings(&change.settings)?.into_iter().map(|it| describe_setting(it, &units));
     Ok(lines.chain(interval).map(|line| line + "\n").collect())
 }

@@ -1,29 +1,20 @@
 //! Builds and signs exchange transactions.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use jonquil_exchange::{
-    CLOCK_SKEW_ALLOWANCE, Delegation, FormerId, Operation, OrderId, Payload, PayloadError, check_payload,
-};
+use jonquil_exchange::{Delegation, Operation, Payload, PayloadError, check_payload};
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
-use crate::record_signing;
+use crate::clock::process::ClockHandle;
 use crate::session::{Reservation, Session, registry};
-
-pub(crate) const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
-pub const DEFAULT_LIFETIME: Duration = DEFAULT_WINDOW_LENGTH.saturating_sub(CLOCK_SKEW_ALLOWANCE);
-
-/// Shared by all signers of the process, so that two signers of one key agree on the order.
-static LAST_VALID_FROM: AtomicU64 = AtomicU64::new(0);
+use crate::{ClockPoll, DEFAULT_LIFETIME, record_signing};
 
 #[derive(Clone, Debug)]
 pub struct TransactionSigner {
     key: SigningKey,
     pub(crate) chain_id: ChainId,
     pub(crate) delegation: Option<Delegation>,
-    pub(crate) sponsor: Option<Address>,
-    pub(crate) former_ids: Option<Vec<FormerId>>,
+    sponsor: Option<Address>,
 }
 
 /// Signs in one explicit client session, which its clones share. Its transactions execute in the order of signing, and
@@ -51,49 +42,15 @@ pub enum SigningError {
     #[error("the session was opened before a fork; open another one in this process")]
     InheritedSession,
     #[error(
-        "an earlier replacement of order_id {order_id} could remove this order, because it or its order has a later \
-         valid_from; use another ID, or sign again in {} ms",
-        delay.as_micros().div_ceil(1000)
+        "an order or a schedule-cancel cannot be post-dated, but valid_from {} exceeds {}, that of the default window; \
+         sign it when it is due, with the default window",
+        valid_from.0,
+        max_valid_from.0
     )]
-    OrderIdInUse { order_id: OrderId, delay: Duration },
-}
-
-/// Returns a window of 30 s that starts 5 s before `now`.
-pub fn build_default_window(now: Timestamp) -> ValidityWindow {
-    let valid_from = now - CLOCK_SKEW_ALLOWANCE;
-    ValidityWindow { valid_from, expires_at: valid_from + DEFAULT_WINDOW_LENGTH }
-}
-
-/// Returns the default window, moved so that it starts after `last_valid_from`. The chain orders a signer's cancels
-/// and orders by `valid_from`, so it must increase although the clock may stand still or step back.
-///
-/// A `last_valid_from` after `now` is ignored: the clock was corrected by more than 5 s, and a window that followed the
-/// wrong reading would delay the transaction until the clock reached it.
-pub fn build_next_window(last_valid_from: Timestamp, now: Timestamp) -> ValidityWindow {
-    let earliest_time = last_valid_from + CLOCK_SKEW_ALLOWANCE + Duration::from_micros(1);
-    build_default_window(if last_valid_from > now { now } else { now.max(earliest_time) })
-}
-
-/// Returns [`build_next_window`] for the system clock and the previous call in this process.
-pub fn reserve_window() -> ValidityWindow {
-    let mut window = build_default_window(Timestamp(0));
-    // The clock is read after `LAST_VALID_FROM`, or a pause of this thread would look like a step back.
-    _ = LAST_VALID_FROM.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |last_valid_from| {
-        window = build_next_window(Timestamp(last_valid_from), Timestamp::read_system_clock());
-        Some(window.valid_from.0)
-    });
-    window
-}
-
-/// [`reserve_window`] for a transaction that expires `lifetime` from now.
-pub fn reserve_lifetime(lifetime: Duration) -> ValidityWindow {
-    let valid_from = reserve_window().valid_from;
-    ValidityWindow { valid_from, expires_at: valid_from + CLOCK_SKEW_ALLOWANCE + lifetime }
-}
-
-/// Returns the reading of the clock that the last reserved window follows.
-pub(crate) fn get_reserved_time() -> Timestamp {
-    Timestamp(LAST_VALID_FROM.load(Ordering::Relaxed)) + CLOCK_SKEW_ALLOWANCE
+    PostDatedOrder { valid_from: Timestamp, max_valid_from: Timestamp },
+    /// A stall looks like a fast clock. Nothing was signed, so retry later.
+    #[error("nothing was signed, because the chain's time cannot be verified: {0}")]
+    UnverifiedClock(String),
 }
 
 /// Asks the operating system, because a generator in user space repeats its output in each forked process.
@@ -107,9 +64,13 @@ pub(crate) fn encode_payload(payload: &Payload) -> Result<Vec<u8>, PayloadError>
     Ok(bytes)
 }
 
+fn sign_reserved(bytes: &[u8], reservation: Reservation) -> Result<Transaction, SigningError> {
+    reservation.sign_payload(bytes).inspect(record_signing).inspect_err(|_| reservation.release_position())
+}
+
 impl TransactionSigner {
     pub fn new(key: SigningKey, chain_id: ChainId) -> Self {
-        Self { key, chain_id, delegation: None, sponsor: None, former_ids: None }
+        Self { key, chain_id, delegation: None, sponsor: None }
     }
 
     /// Makes [`Self::sign_operation`] sign as a trade key. The grant ID is in the receipt of the grant and in
@@ -122,11 +83,6 @@ impl TransactionSigner {
     /// the same.
     pub fn with_sponsor(self, sponsor: Address) -> Self {
         Self { sponsor: Some(sponsor), ..self }
-    }
-
-    /// Returns a signer for one transaction, of a program that stores its own [`Renamings`](crate::session::Renamings).
-    pub fn with_former_ids(self, former_ids: Vec<FormerId>) -> Self {
-        Self { former_ids: Some(former_ids), ..self }
     }
 
     /// Returns what [`Self::sign_operation`] signs.
@@ -143,7 +99,51 @@ impl TransactionSigner {
         self.key.get_public_key()
     }
 
-    /// Signs `operation` with the window of [`reserve_window`], in the default session of this key and delegation. A
+    /// Returns the time with which this process signs, for deadlines and explicit windows. With an open client it is that
+    /// of [`Client::fetch_time`](crate::Client::fetch_time), for which this thread waits, and otherwise the system clock.
+    pub fn get_time(&self) -> Result<Timestamp, SigningError> {
+        Ok(self.verify_clock()?.read_time())
+    }
+
+    /// Returns a window that starts 5 s before [`Self::get_time`], but after that of every earlier signing of this process,
+    /// and expires `lifetime` from now.
+    pub fn reserve_window(&self, lifetime: Duration) -> Result<ValidityWindow, SigningError> {
+        self.verify_clock()?.reserve_window(lifetime)
+    }
+
+    /// Makes the later windows of this process start after `valid_from`, which an earlier process has stored.
+    pub fn raise_last_valid_from(&self, valid_from: Timestamp) {
+        ClockHandle::new(self.chain_id).raise_last_valid_from(valid_from);
+    }
+
+    /// Tells the clock of this process the time of a block that the caller has verified without a client.
+    pub fn record_block_time(&self, block_time: Timestamp) {
+        ClockHandle::new(self.chain_id).record_header(block_time);
+    }
+
+    /// Returns what [`Self::get_time`] would wait for, so that a caller can release its locks meanwhile.
+    pub fn find_clock_poll(&self) -> Option<ClockPoll> {
+        ClockHandle::new(self.chain_id).find_poll()
+    }
+
+    fn verify_clock(&self) -> Result<ClockHandle, SigningError> {
+        let clock = ClockHandle::new(self.chain_id);
+        clock.wait_until_verified().map(|()| clock)
+    }
+
+    /// It reserves a window, so that every later one starts after `window`.
+    fn check_post_dating(&self, operation: &Operation, window: ValidityWindow) -> Result<(), SigningError> {
+        if !operation.can_be_post_dated() {
+            let (valid_from, max_valid_from) =
+                (window.valid_from, self.reserve_window(DEFAULT_LIFETIME)?.valid_from);
+            if valid_from > max_valid_from {
+                return Err(SigningError::PostDatedOrder { valid_from, max_valid_from });
+            }
+        }
+        Ok(())
+    }
+
+    /// Signs `operation` with the window of [`Self::reserve_window`], in the default session of this key and delegation. A
     /// process without a [`Client`](crate::Client) signs version 1, with a random nonce.
     ///
     /// Two calls make two transactions, which both execute: to retry, submit the same one again.
@@ -159,42 +159,29 @@ impl TransactionSigner {
         lifetime: Duration,
     ) -> Result<Transaction, SigningError> {
         let payload = self.build_payload(operation, memo);
-        let (bytes, reserve_window) = (encode_payload(&payload)?, || reserve_lifetime(lifetime));
-        match registry::reserve_default_position(self, &payload, reserve_window) {
-            Some(reservation) => self.sign_reserved(&payload, bytes, reservation?),
-            None => self.sign_in_window(payload.operation, memo, reserve_window()),
+        let (bytes, clock) = (encode_payload(&payload)?, self.verify_clock()?);
+        if clock.has_client {
+            return sign_reserved(
+                &bytes,
+                registry::reserve_default_position(self, &payload, &clock, lifetime)?,
+            );
         }
+        self.sign_bytes(&bytes, draw_random_number(), clock.reserve_window(lifetime)?).inspect(record_signing)
     }
 
-    /// `bytes` encode `payload`.
-    fn sign_reserved(
-        &self,
-        payload: &Payload,
-        bytes: Vec<u8>,
-        reservation: Reservation,
-    ) -> Result<Transaction, SigningError> {
-        let valid_from = reservation.window.valid_from;
-        self.sign_and_track(payload, bytes, valid_from, None, |bytes| reservation.sign_payload(bytes))
-            .inspect(record_signing)
-            .inspect_err(|_| reservation.release_position())
-    }
-
-    /// Signs version 1, which is independent of all other transactions, with a random nonce.
+    /// Signs version 1, which is independent of all other transactions, with a random nonce. The window of a place, a
+    /// replacement or a schedule-cancel must not start after the default one.
     pub fn sign_in_window(
         &self,
         operation: Operation,
         memo: &[u8],
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
-        let payload = self.build_payload(operation, memo);
-        let (bytes, nonce) = (encode_payload(&payload)?, draw_random_number());
-        self.sign_and_track(&payload, bytes, window.valid_from, None, |bytes| {
-            self.sign_bytes(bytes, nonce, window)
-        })
-        .inspect(record_signing)
+        self.sign_payload(&self.build_payload(operation, memo), draw_random_number(), window)
+            .inspect(record_signing)
     }
 
-    /// Signs version 1. Until it expires, no other version 1 transaction with `nonce` executes after it.
+    /// [`Self::sign_in_window`] with `nonce`. Until it expires, no other version 1 transaction with that executes after it.
     pub fn sign_payload(
         &self,
         payload: &Payload,
@@ -202,12 +189,11 @@ impl TransactionSigner {
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
         let bytes = encode_payload(payload)?;
-        self.sign_and_track(payload, bytes, window.valid_from, Some(nonce), |bytes| {
-            self.sign_bytes(bytes, nonce, window)
-        })
+        self.check_post_dating(&payload.operation, window)?;
+        self.sign_bytes(&bytes, nonce, window)
     }
 
-    pub(crate) fn sign_bytes(
+    fn sign_bytes(
         &self,
         bytes: &[u8],
         nonce: u64,
@@ -216,10 +202,11 @@ impl TransactionSigner {
         Ok(Transaction::sign_payload(&self.key, self.chain_id, nonce, window, bytes)?)
     }
 
-    /// Opens a session beside the default one, for example for a post-dated schedule.
+    /// Opens a session beside the default one, for example for post-dated payments.
     pub fn open_session(&self) -> SessionSigner {
-        let process_id = std::process::id();
-        SessionSigner { session: registry::open_session(self, process_id), signer: self.clone(), process_id }
+        let clock = ClockHandle::new(self.chain_id);
+        let session = registry::open_session(self, &clock);
+        SessionSigner { session, signer: self.clone(), process_id: clock.process_id }
     }
 
     pub(crate) fn create_session(&self) -> Session {
@@ -235,6 +222,10 @@ impl SessionSigner {
         self.session.get_session_id()
     }
 
+    pub fn get_signer(&self) -> &TransactionSigner {
+        &self.signer
+    }
+
     /// [`TransactionSigner::sign_operation`] in this session.
     pub fn sign_operation(&self, operation: Operation, memo: &[u8]) -> Result<Transaction, SigningError> {
         self.sign_with_lifetime(operation, memo, DEFAULT_LIFETIME)
@@ -247,40 +238,114 @@ impl SessionSigner {
         memo: &[u8],
         lifetime: Duration,
     ) -> Result<Transaction, SigningError> {
-        self.sign_next(operation, memo, || reserve_lifetime(lifetime))
+        self.sign_next(operation, memo, lifetime, None)
     }
 
-    /// `window.valid_from` must exceed that of the previous transaction.
+    /// [`TransactionSigner::sign_in_window`] in this session. `window.valid_from` must exceed that of the previous transaction.
     pub fn sign_in_window(
         &self,
         operation: Operation,
         memo: &[u8],
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
-        self.sign_next(operation, memo, || window)
+        self.sign_next(operation, memo, DEFAULT_LIFETIME, Some(window))
     }
 
     fn sign_next(
         &self,
         operation: Operation,
         memo: &[u8],
-        select_window: impl FnOnce() -> ValidityWindow,
+        lifetime: Duration,
+        explicit_window: Option<ValidityWindow>,
     ) -> Result<Transaction, SigningError> {
-        if self.process_id != std::process::id() {
+        let clock = ClockHandle::new(self.signer.chain_id);
+        if self.process_id != clock.process_id {
             return Err(SigningError::InheritedSession);
         }
         let payload = self.signer.build_payload(operation, memo);
         let bytes = encode_payload(&payload)?;
-        self.session.evict_old_slots(Timestamp::read_system_clock());
-        self.signer.sign_reserved(&payload, bytes, self.session.reserve_position(&payload, select_window)?)
+        match explicit_window {
+            Some(window) => self.signer.check_post_dating(&payload.operation, window)?,
+            None => clock.wait_until_verified()?,
+        }
+        self.session.evict_old_slots(clock.read_time());
+        let select_window = || explicit_window.map_or_else(|| clock.reserve_window(lifetime), Ok);
+        sign_reserved(&bytes, self.session.reserve_position(&payload, select_window)?)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use jonquil_exchange::{BatchMode, Side, TimeInForce};
     use jonquil_types::testing::derive_account_key;
 
     use super::*;
+    use crate::{build_default_window, build_next_window};
+
+    fn build_signer() -> TransactionSigner {
+        TransactionSigner::new(derive_account_key(0, 1), ChainId::default())
+    }
+
+    fn reserve_window() -> ValidityWindow {
+        build_signer().reserve_window(DEFAULT_LIFETIME).unwrap()
+    }
+
+    /// Returns the error of each way to sign `operation` in `window`.
+    fn list_errors(operation: &Operation, window: ValidityWindow) -> [Option<SigningError>; 3] {
+        let signer = build_signer();
+        [
+            signer.sign_in_window(operation.clone(), b"", window),
+            signer.sign_payload(&operation.clone().into(), 5, window),
+            signer.open_session().sign_in_window(operation.clone(), b"", window),
+        ]
+        .map(Result::err)
+    }
+
+    #[test]
+    fn no_way_of_signing_changes_an_order_id() {
+        let renaming = Operation::Replace {
+            market: 0,
+            order_id: 1,
+            new_order_id: 2,
+            price: 1,
+            quantity: 1,
+            post_only: false,
+        };
+        let items = vec![Operation::build_replacement(0, 3, 1, 1), renaming.clone()];
+        let expected = Some(PayloadError::OrderIdChanged { order_id: 1, new_order_id: 2 }.into());
+        for operation in [renaming, Operation::Batch { mode: BatchMode::PerItem, items }] {
+            assert!(list_errors(&operation, reserve_window()).iter().all(|error| *error == expected));
+            assert_eq!(build_signer().sign_operation(operation.clone(), b"").err(), expected);
+            assert_eq!(build_signer().open_session().sign_operation(operation, b"").err(), expected);
+        }
+    }
+
+    #[test]
+    fn only_payments_and_removals_can_be_post_dated() {
+        let (cancel, replacement) =
+            (Operation::Cancel { market: 0, order_id: 1 }, Operation::build_replacement(0, 1, 1, 1));
+        let (side, time_in_force) = (Side::Buy, TimeInForce::Ioc);
+        let ordered = [
+            Operation::Place { market: 0, order_id: 1, side, price: 1, quantity: 1, time_in_force },
+            Operation::ScheduleCancel { deadline: None },
+            Operation::Batch { mode: BatchMode::PerItem, items: vec![cancel.clone(), replacement.clone()] },
+            replacement,
+        ];
+        let later_window = build_default_window(Timestamp::read_system_clock() + Duration::from_secs(60));
+        for operation in ordered {
+            let errors = list_errors(&operation, later_window);
+            assert!(
+                errors.iter().all(|it| matches!(it, Some(SigningError::PostDatedOrder { .. }))),
+                "{errors:?}"
+            );
+            assert_eq!(list_errors(&operation, reserve_window()), [None, None, None]);
+        }
+        for operation in
+            [cancel, Operation::Transfer { to: build_signer().get_address(), asset: 0, amount: 1 }]
+        {
+            assert_eq!(list_errors(&operation, later_window), [None, None, None]);
+        }
+    }
 
     #[test]
     fn nonce_of_stored_version_2_bytes_cannot_be_signed() {

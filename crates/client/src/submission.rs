@@ -3,11 +3,10 @@
 use std::time::Instant;
 
 use futures_util::FutureExt;
-use jonquil_types::{Timestamp, Transaction, verify_transactions};
+use jonquil_types::{Transaction, verify_transactions};
 
 use crate::routing::Resolution;
 use crate::session::registry::find_session;
-use crate::trailing_cancels::OrderTracking;
 use crate::unsent::{FirstSubmission, register_submission};
 use crate::{Client, ClientError, Confirmation, ErrorKind};
 
@@ -110,15 +109,9 @@ impl Client {
         let first_submission =
             register_submission(id, context.first_signing_number, || context.driver.is_unresolved(id))
                 .filter(|_| !is_resubmission);
-        let tracking = OrderTracking::find_for(self.get_chain_id(), &transaction);
-        let mut trailing_cancels = tracking.as_ref().map(|it| it.sign_first_cancels()).unwrap_or_default();
-        context.submit_trailing_cancels(self.route.id, &trailing_cancels);
-        let observer = tracking.clone().map(|tracking| self.spawn_tracking(tracking));
         let session = find_session(&transaction, context.registration.process_id);
-        let (client, completion) = (
-            self.clone(),
-            context.start_submission(self.route.id, transaction.clone(), session.clone(), observer),
-        );
+        let (client, completion) =
+            (self.clone(), context.start_submission(self.route.id, transaction.clone(), session.clone()));
         async move {
             let (resolution, mut trace) = completion.await.expect("the client outlives its submissions");
             // The rare paths are boxed, because they would otherwise set the size of every submission.
@@ -133,12 +126,6 @@ impl Client {
                     Box::pin(client.verify_outcome(&transaction, Some(successor_id))).await
                 }
             };
-            if let (Some(tracking), Outcome::Confirmed(confirmation)) = (tracking, &outcome) {
-                let further_cancels = tracking.record_confirmation(confirmation);
-                client.context.submit_trailing_cancels(client.route.id, &further_cancels);
-                trailing_cancels.extend(further_cancels);
-                Box::pin(client.wait_for_trailing_cancels(&trailing_cancels)).await;
-            }
             if let Some(session) = session.filter(|_| !matches!(outcome, Outcome::Confirmed(_))) {
                 trace.abandonment_reason =
                     session.take_abandonment_reason(transaction.get_window().valid_from);
@@ -159,7 +146,7 @@ impl Client {
         error: ClientError,
         may_be_repeated: bool,
     ) -> Outcome {
-        let has_ended = transaction.get_window().expires_at <= Timestamp::read_system_clock();
+        let has_ended = transaction.get_window().expires_at <= self.context.registration.clock.read_time();
         let is_authentic = || self.is_authentic(transaction);
         // A signature check for each refusal of an overload would deepen it.
         let is_invalid =

@@ -30,7 +30,7 @@ fn run_benchmarks(criterion: &mut Criterion) {
     let transfers =
         (0..BLOCK_VARIANT_COUNT).map(|_| chain.build_block((0..BLOCK_LENGTH).map(&mut build_transfer)));
     let build_replace = |order_id| {
-        let (new_order_id, price) = (RESTING_COUNT + order_id, 1000 + order_id % 491);
+        let (new_order_id, price) = (order_id, 1000 + order_id % 491);
         (
             order_id % MAKER_COUNT,
             Operation::Replace { market: 0, order_id, new_order_id, price, quantity: 2, post_only: true },

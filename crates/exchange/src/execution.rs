@@ -35,6 +35,10 @@ impl Application for Exchange {
         decode_payload(payload).is_ok_and(|payload| payload.operation.is_removal())
     }
 
+    fn can_be_post_dated(payload: &[u8]) -> bool {
+        decode_payload(payload).ok().is_none_or(|payload| payload.operation.can_be_post_dated())
+    }
+
     fn is_unpaid_receipt(receipt: &[u8]) -> bool {
         // The links follow the receipt. Decoding a successful one could take long.
         static PREFIX: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -239,6 +243,9 @@ fn execute_request(
     if ledger.has_version_5() && parameters.fee == 0 {
         require_condition(ledger.can_have_history(owner, false), FailureReason::NoAccount)?;
     }
+    if ledger.has_version_7() {
+        operation.check_order_ids()?;
+    }
     ledger.budget.begin_transaction(owner, operation.count_guaranteed_steps());
     ledger.budget.is_sponsored = ledger.sponsor.is_some();
     let mut voided_orders = VoidedOrders::default();
@@ -380,8 +387,9 @@ impl TransactionContext<'_, '_, '_> {
             Operation::RevokeAllowance { account } => self.ledger.revoke_allowance(account),
             Operation::ScheduleCancel { deadline } => match self.voided_orders.find_deadline_reason() {
                 None => self.ledger.schedule_cancel(deadline),
-                // A later one has executed, which would have replaced this deadline anyway.
-                Some(FailureReason::OrderVoided) => Ok(Receipt::EMPTY_SUCCESS),
+                Some(FailureReason::OrderVoided) if !self.ledger.has_version_7() => {
+                    Ok(Receipt::EMPTY_SUCCESS)
+                }
                 Some(reason) => Err(reason),
             },
             Operation::Reduce { market, order_id, quantity } => {
@@ -428,9 +436,11 @@ impl TransactionContext<'_, '_, '_> {
     ) -> Result<Receipt, FailureReason> {
         let void_reason = self.voided_orders.find_reason(order.level.market, order.order_id);
         let is_voided = void_reason.is_some();
-        if let Some(reason) = void_reason {
+        if is_voided || self.ledger.has_version_7() {
             // A later order that reuses `old_order_id` is not the order that this replacement names.
             require_condition(!self.ledger.is_later_order(old_order), FailureReason::OrderVoided)?;
+        }
+        if let Some(reason) = void_reason {
             // What has voided it names this order too, and has left it open.
             require_condition(old_order_id != order.order_id || !self.ledger.has_version_6(), reason)?;
         } else {

@@ -58,7 +58,7 @@ pub enum FailureReason {
     InvalidPrice,
     #[error("the quantity is not a multiple of the market's lot size")]
     InvalidQuantity,
-    #[error("a later cancel or replacement of the signer has voided the order")]
+    #[error("a later operation of the signer on this order or deadline has executed first")]
     OrderVoided,
     #[error(
         "the order was overtaken by more cancels of its signer than the chain can read, so it counts as voided"
@@ -90,6 +90,8 @@ pub enum FailureReason {
     AllowanceNotFound,
     #[error("an account cannot sponsor itself")]
     SelfAllowance,
+    #[error("a replacement has a new_order_id that differs from its order_id")]
+    OrderIdChanged,
     /// A reason of a later release, with its code. That is 255 if only its name was received.
     #[error("reason {0}, which this release does not know")]
     Unknown(u8),
@@ -130,6 +132,7 @@ const KNOWN_REASONS: &[(FailureReason, &str)] = &[
     (FailureReason::NotFilled, "not_filled"),
     (FailureReason::AllowanceNotFound, "allowance_not_found"),
     (FailureReason::SelfAllowance, "self_allowance"),
+    (FailureReason::OrderIdChanged, "order_id_changed"),
 ];
 
 impl FailureReason {
@@ -197,6 +200,7 @@ impl From<PayloadError> for FailureReason {
             }
             PayloadError::SmallOrderRecipient => Self::SmallOrderRecipient,
             PayloadError::ForbiddenForTradeKey => Self::ForbiddenOperation,
+            PayloadError::OrderIdChanged { .. } => Self::OrderIdChanged,
         }
     }
 }

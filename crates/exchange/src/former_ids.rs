@@ -2,6 +2,8 @@
 //!
 //! Such a replacement leaves no [alias](crate::aliases), and its signer cannot know that when it signs the next
 //! transaction. So that one states the old ID, and execution decides. See `journal/former-ids.md`.
+//!
+//! Rules version 7 has no such replacement. This remains for stored blocks, and for the cancels of earlier libraries.
 
 use std::io;
 

@@ -169,6 +169,10 @@ impl<'a, 'state> Ledger<'a, 'state> {
         self.rules_version >= RulesVersion::V6
     }
 
+    pub fn has_version_7(&self) -> bool {
+        self.rules_version >= RulesVersion::V7
+    }
+
     pub fn get_min_price_rank_mut(&mut self, market: MarketId, side: Side) -> &mut u64 {
         if self.min_price_ranks.len() <= market.into() {
             self.min_price_ranks.resize(usize::from(market) + 1, [0; 2]);

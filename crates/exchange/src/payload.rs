@@ -83,11 +83,12 @@ pub enum Operation {
         quantity: u64,
         time_in_force: TimeInForce,
     },
-    /// Atomically cancels `order_id` and places an order with the same side and time in force.
+    /// Atomically gives `order_id` a new price and quantity, at the end of its queue.
     Replace {
         market: MarketId,
         #[serde_as(as = "DisplayFromStr")]
         order_id: OrderId,
+        /// Must equal `order_id`. It differs only in blocks from before rules version 7, and in failed transactions.
         #[serde_as(as = "DisplayFromStr")]
         new_order_id: OrderId,
         #[serde_as(as = "DisplayFromStr")]
@@ -209,6 +210,11 @@ pub enum PayloadError {
     InvalidBatchItem(usize),
     #[error("a trade key can only place, replace, reduce and cancel orders")]
     ForbiddenForTradeKey,
+    #[error(
+        "an order keeps its ID, but the replacement of order_id {order_id} has new_order_id {new_order_id}; for a \
+         separate order, send an all_or_nothing batch of a cancel and a place"
+    )]
+    OrderIdChanged { order_id: OrderId, new_order_id: OrderId },
 }
 
 impl Side {
@@ -231,8 +237,7 @@ impl Operation {
         if self.get_items().iter().all(Self::has_high_priority) { Priority::High } else { Priority::Normal }
     }
 
-    /// Returns a replacement that keeps `order_id`. Whichever such replacements fail or expire, a final cancel of
-    /// `order_id` leaves nothing open.
+    /// Returns a replacement without `post_only`.
     pub fn build_replacement(market: MarketId, order_id: OrderId, price: u64, quantity: u64) -> Self {
         Self::Replace { market, order_id, new_order_id: order_id, price, quantity, post_only: false }
     }
@@ -283,6 +288,25 @@ impl Operation {
             Self::Batch { items, .. } => items,
             _ => std::slice::from_ref(self),
         }
+    }
+
+    /// Fails if a replacement changes the ID of its order.
+    pub(crate) fn check_order_ids(&self) -> Result<(), PayloadError> {
+        self.get_items().iter().try_for_each(|item| match *item {
+            Self::Replace { order_id, new_order_id, .. } if order_id != new_order_id => {
+                Err(PayloadError::OrderIdChanged { order_id, new_order_id })
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// False if it has a place, a replacement or a schedule-cancel. The chain orders those by `valid_from`, so a
+    /// post-dated one would count as later than the cancels and deadlines that are signed after it.
+    pub fn can_be_post_dated(&self) -> bool {
+        let is_ordered = |item: &Self| {
+            matches!(item, Self::Place { .. } | Self::Replace { .. } | Self::ScheduleCancel { .. })
+        };
+        !self.get_items().iter().any(is_ordered)
     }
 
     /// Whether a batch can contain the operation, and a trade key can sign it.
@@ -347,7 +371,7 @@ impl Payload {
         jonquil_types::encode_value(self)
     }
 
-    /// Decodes `bytes`, with the checks of [`check_payload`].
+    /// Decodes `bytes`, with the checks of [`decode_payload`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, PayloadError> {
         let PayloadView { sponsor, delegation, operation, memo, .. } = decode_payload(bytes)?;
         Ok(Self { sponsor, delegation, operation, memo: memo.to_vec() })
@@ -391,7 +415,7 @@ pub(crate) fn needs_later_rules(mut bytes: &[u8], rules_version: RulesVersion) -
         })
 }
 
-/// Decodes and checks a payload without copying its memo.
+/// Decodes and checks a payload without copying its memo. It accepts a new order ID, which stored blocks have.
 pub fn decode_payload(bytes: &[u8]) -> Result<PayloadView<'_>, PayloadError> {
     let payload = read_payload(bytes).map_err(|error| PayloadError::Malformed(error.to_string()))?;
     let other_item_index = payload.operation.get_items().iter().position(|item| !item.is_order_operation());
@@ -412,7 +436,7 @@ pub fn decode_payload(bytes: &[u8]) -> Result<PayloadView<'_>, PayloadError> {
 
 /// The admission check. It reads no state; a payload that it rejects fails if a block includes it.
 pub fn check_payload(bytes: &[u8]) -> Result<(), PayloadError> {
-    decode_payload(bytes).map(drop)
+    decode_payload(bytes)?.operation.check_order_ids()
 }
 
 /// As [`check_payload`], but it admits a skip.

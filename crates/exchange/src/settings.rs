@@ -88,6 +88,11 @@ pub enum SettingError {
          signed prices would change their meaning; choose a tick that it can express, or list a new asset"
     )]
     PriceScaleChanged { market: MarketId, old_scale: u64, new_scale: u64 },
+    #[error(
+        "asset {asset} has {old_decimals} decimals, which cannot change to {new_decimals}, because its past and signed \
+         amounts would change their meaning; list a new asset"
+    )]
+    DecimalsChanged { asset: AssetId, old_decimals: u8, new_decimals: u8 },
 }
 
 impl Setting {
@@ -169,6 +174,17 @@ impl ChainParameters {
                 Some(new_scale) => Err(SettingError::PriceScaleChanged { market, old_scale, new_scale }),
                 None => Ok(()),
             }
+        })
+    }
+
+    /// Amounts are stored and signed without their decimals, so an asset with a symbol keeps those in `new`.
+    pub fn check_decimals(&self, new: &Self) -> Result<(), SettingError> {
+        self.assets.iter().zip(&new.assets).try_for_each(|(old, new)| {
+            let (old_decimals, new_decimals) = (old.definition.decimals, new.definition.decimals);
+            if old.definition.symbol.is_empty() || old_decimals == new_decimals {
+                return Ok(());
+            }
+            Err(SettingError::DecimalsChanged { asset: old.asset, old_decimals, new_decimals })
         })
     }
 
@@ -264,6 +280,7 @@ impl Ledger<'_, '_> {
         let Ok(new) = old.clone().apply_change(change) else { return false };
         let mut settings = decode_settings(&change.settings).into_iter().flatten();
         if (!self.has_version_5() && settings.any(|setting| setting.needs_version_5()))
+            || (self.has_version_7() && old.check_decimals(&new).is_err())
             || old
                 .check_listed_markets(&new, |market| !self.list_market_orders(market, 1).is_empty())
                 .is_err()

@@ -10,7 +10,7 @@ const ACCOUNT: u64 = 1;
 const ALIAS_TAG: u8 = 19;
 
 fn build_chain(order_ids: impl Iterator<Item = OrderId>) -> Chain {
-    let mut chain = Chain::new(0, [(ACCOUNT, 0, u64::MAX)]);
+    let mut chain = Chain::new(0, [(ACCOUNT, 0, u64::MAX)]).with_renamings();
     chain.commit_operations(order_ids.map(|order_id| (ACCOUNT, build_order(order_id, Side::Buy, 1, 1))));
     chain
 }
@@ -41,7 +41,7 @@ fn cancel_reaches_its_order_however_many_failed_replacements_with_its_id_overtak
         let mut chain = build_chain(0..50);
         for order_id in 0..50 {
             chain.rules_version =
-                if order_id < version_3_count { RulesVersion::V3 } else { RulesVersion::LATEST };
+                if order_id < version_3_count { RulesVersion::V3 } else { RulesVersion::V6 };
             chain.commit_timed(ACCOUNT, 2 * order_id, build_failing_replacement(order_id, 100));
         }
         for order_id in 0..50 {

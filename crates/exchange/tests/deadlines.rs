@@ -4,7 +4,7 @@ mod support;
 
 use jonquil_exchange::FailureReason::*;
 use jonquil_exchange::*;
-use jonquil_types::Timestamp;
+use jonquil_types::{RulesVersion, Timestamp};
 use support::{Chain, build_batch, build_order, get_address};
 
 const DEADLINE: Timestamp = Timestamp(60_000_000);
@@ -71,12 +71,15 @@ fn no_order_fills_when_more_deadlines_pass_than_a_block_handles() {
 }
 
 #[test]
-fn overtaken_schedule_cancel_changes_nothing() {
+fn overtaken_schedule_cancel_changes_nothing_and_fails_from_rules_version_7() {
     for (later, earlier, expected) in [(SCHEDULE, CLEAR, Some(DEADLINE)), (CLEAR, SCHEDULE, None)] {
         let mut chain = build_chain(2, StateLimits::DEFAULT);
         chain.commit_timed(1, 3, Operation::CancelAll { market: None, from_order_id: 0 });
         chain.commit_timed(1, 2, later);
-        assert_eq!(chain.commit_timed(1, 1, earlier), Receipt::EMPTY_SUCCESS);
+        chain.rules_version = RulesVersion::V6;
+        assert_eq!(chain.commit_timed(1, 1, earlier.clone()), Receipt::EMPTY_SUCCESS);
+        chain.rules_version = RulesVersion::V7;
+        assert_eq!(chain.commit_timed(1, 1, earlier), OrderVoided.into());
         assert_eq!(chain.run_query(CancelDeadlineQuery { address: get_address(1) }).deadline, expected);
     }
 }
@@ -87,7 +90,10 @@ fn only_an_executed_schedule_cancel_overtakes_another() {
     for (mode, expected) in [(BatchMode::AllOrNothing, Some(DEADLINE)), (BatchMode::PerItem, None)] {
         let mut chain = build_chain(2, StateLimits::DEFAULT);
         chain.commit_timed(1, 2, build_batch(mode, &items));
-        assert_eq!(chain.commit_timed(1, 1, SCHEDULE), Receipt::EMPTY_SUCCESS);
+        assert_eq!(
+            chain.commit_timed(1, 1, SCHEDULE).get_failure_reason(),
+            expected.is_none().then_some(OrderVoided)
+        );
         assert_eq!(chain.run_query(CancelDeadlineQuery { address: get_address(1) }).deadline, expected);
         assert_eq!(chain.commit_timed(1, 1, build_order(7, Side::Sell, 10, 1)), OrderVoided.into());
     }

@@ -48,7 +48,7 @@ fn deleted_balance_refunds_its_payer_the_recorded_amount() {
 
 #[test]
 fn deposits_cover_every_entry_of_an_account() {
-    let mut chain = build_chain(1_000_000);
+    let mut chain = build_chain(1_000_000).with_renamings();
     chain.commit_operations([(1, build_cancel(1))]);
     let initial_count = count_state_entries(&chain.state).unwrap();
     let grants = (2..=5).map(|key| Operation::GrantKey { key: get_address(key) });

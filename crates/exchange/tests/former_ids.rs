@@ -20,7 +20,7 @@ fn build_bid(order_id: OrderId) -> Operation {
 
 /// Order 1 has the `valid_from` 10.
 fn build_chain() -> Chain {
-    let mut chain = Chain::new(0, [(ACCOUNT, 0, 100)]);
+    let mut chain = Chain::new(0, [(ACCOUNT, 0, 100)]).with_renamings();
     chain.commit_timed(ACCOUNT, 10, build_bid(1));
     chain
 }

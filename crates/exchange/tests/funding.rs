@@ -180,7 +180,7 @@ fn spend_whole_balance(chain: &mut Chain, key_index: u64, operations: Vec<Operat
 
 #[test]
 fn cancel_of_an_alias_is_a_removal() {
-    let mut chain = Chain::new(FEE, [(1, 0, 1000)]);
+    let mut chain = Chain::new(FEE, [(1, 0, 1000)]).with_renamings();
     spend_whole_balance(&mut chain, 0, vec![build_order(1, Side::Buy, 1, 1), build_replacement(1, 2, 0)]);
     let has_removal = |order_id| has_own_removal(&chain, 0, build_cancel(order_id));
     assert_eq!([1, 2, 3].map(has_removal), [true, true, false]);
@@ -194,7 +194,7 @@ fn cancel_of_an_alias_is_a_removal() {
 /// The transaction's own steps pass one alias, and its share of the reserve 64.
 #[test]
 fn trial_of_a_removal_skips_at_most_65_aliases() {
-    let mut chain = Chain::new(FEE, [(1, 0, 1_000_000)]);
+    let mut chain = Chain::new(FEE, [(1, 0, 1_000_000)]).with_renamings();
     let build_aliased = |order_id| {
         let (market, side, time_in_force) = (u16::from(order_id == 66), Side::Buy, TimeInForce::Gtc);
         let new_order_id = 1000 + order_id;
@@ -278,7 +278,8 @@ fn replacement_that_a_removal_without_a_balance_has_passed_still_ends_its_order(
         let payload = Payload::from(operation).to_bytes();
         sign_transaction(ChainId::default(), 0, valid_from, Timestamp(valid_from), &payload)
     };
-    let (mut chain, signer) = (Chain::new(FEE, [(1, 0, 1000)]), derive_account_key(0, 0).get_public_key());
+    let (mut chain, signer) =
+        (Chain::new(FEE, [(1, 0, 1000)]).with_renamings(), derive_account_key(0, 0).get_public_key());
     spend_whole_balance(&mut chain, 0, vec![build_order(1, Side::Buy, 1, 1)]);
     chain.commit_operations([(1, Operation::Transfer { to: signer, asset: 0, amount: 100 })]);
     let passing = [(1, build_order(6, Side::Buy, 1, 100 - FEE)), (3, build_cancel(6)), (4, build_cancel(2))];

@@ -6,26 +6,6 @@ use jonquil_exchange::*;
 use jonquil_types::RulesVersion;
 use support::*;
 
-/// Account 1 has the bids 1 and 2.
-fn build_chain_with_bids() -> Chain {
-    let mut chain = Chain::new(0, [(1, 0, 1000)]);
-    chain.commit_operations([1, 2].map(|order_id| (1, build_order(order_id, Side::Buy, 1, 1))));
-    chain
-}
-
-/// Known issue: the abort makes 1 an alias of order 2, and the alias follows the replacement of order 1.
-#[test]
-#[should_panic(expected = "the cancel has removed order 2")]
-fn cancel_after_an_aborted_reuse_of_an_id_removes_no_other_order() {
-    let mut chain = build_chain_with_bids();
-    let batch = build_batch(BatchMode::AllOrNothing, &[build_cancel(1), build_replacement(2, 1, 0)]);
-    assert_eq!(chain.commit_timed(1, 1, batch).get_failure_reason(), Some(FailureReason::ZeroAmount));
-    chain.commit_timed(1, 2, build_replacement(1, 3, 1));
-    assert_eq!(chain.list_order_ids(1), [2, 3]);
-    chain.commit_timed(1, 3, build_cancel(3));
-    assert_eq!(chain.list_order_ids(1), [2], "the cancel has removed order 2");
-}
-
 /// Known issue: only the charges of rules version 5 state a fee.
 #[test]
 #[should_panic(expected = "the block states no fee")]
@@ -65,22 +45,6 @@ fn orders_without_a_deposit_leave_state_entries_to_another_account() {
     chain.commit_operations((0..50).map(|order_id| (1, build_order(order_id, Side::Buy, 1, 1))));
     let receipt = chain.commit_timed(2, 1, build_order(0, Side::Buy, 1, 1));
     assert_ne!(receipt, FailureReason::StateFull.into(), "one account has filled the state");
-}
-
-/// Known issue: an order has aliases for at most `MAX_ORDER_ALIASES` signers, and is cancelled instead of a further one.
-#[test]
-#[should_panic(expected = "the aborted batch has removed order 1")]
-fn aborted_batch_without_room_for_an_alias_keeps_its_order() {
-    let mut chain = build_chain_with_bids();
-    let batch = build_batch(BatchMode::AllOrNothing, &[build_replacement(1, 10, 0)]);
-    for grant_id in 1..=MAX_ORDER_ALIASES as u64 {
-        chain.commit_operations([(1, Operation::GrantKey { key: get_address(1 + grant_id) })]);
-        let delegation = Some(Delegation { account: get_address(1), grant_id });
-        chain.commit_timed(1 + grant_id, 1, Payload { delegation, ..batch.clone().into() });
-    }
-    assert_eq!(chain.list_order_ids(1), [1, 2]);
-    assert_eq!(chain.commit_timed(1, 1, batch).get_failure_reason(), Some(FailureReason::ZeroAmount));
-    assert_eq!(chain.list_order_ids(1), [1, 2], "the aborted batch has removed order 1");
 }
 
 /// Known issue: the cancel refunds the deposits to the sponsor, whose allowance pays no further fee.

@@ -18,10 +18,11 @@ const ACCOUNT_COUNT: u64 = 5;
 /// The genesis has the assets up to 2.
 const MAX_ASSET: AssetId = 4;
 /// The model has no roots, so these pin them. The first covers released rules, and may change only with the generators.
-const RESULT_DIGESTS: [&str; 3] = [
+const RESULT_DIGESTS: [&str; 4] = [
     "c2cb92ee47560e766bdf028c9cf9ee6ff6d23c1d06a23f19da91fdd8dcfe4d77",
     "c5f655fd36027ee493dd15ee03e724b5e209412193061226aaca96c5057dae42",
     "c175802b3ba861f2e71971adcaf0c86751ad990b77aa7168a7df7d9e1f832b2e",
+    "092b5c5029b5f72551aeb77cbaea1f88a438b0a2d16f709dea3ebf03bdcd18ac",
 ];
 /// The microseconds by which each transaction advances the block time.
 const TIME_STEP: u64 = 200_000;
@@ -73,6 +74,7 @@ struct Model {
     is_version_4: bool,
     is_version_5: bool,
     is_version_6: bool,
+    is_version_7: bool,
     /// The parameter, which only version 5 applies.
     deposit: u64,
     /// The payer and the deposit of the newest order with each owner and ID. It counts only while that order is open.
@@ -382,6 +384,9 @@ impl Model {
             _ if is_malformed => MalformedPayload.into(),
             _ if is_forbidden => self.select_reason(ForbiddenOperation, UnauthorizedKey).into(),
             _ if !has_history => NoAccount.into(),
+            _ if self.is_version_7 && payload.operation.get_items().iter().any(is_renaming) => {
+                OrderIdChanged.into()
+            }
             _ => self.execute_atomically(payer, payload.operation.clone()),
         };
         self.delete_unused_balances();
@@ -390,7 +395,7 @@ impl Model {
         if self.is_version_2
             && !matches!(
                 receipt.get_failure_reason(),
-                Some(InsufficientFee | UnauthorizedKey | NoAccount | MalformedPayload)
+                Some(InsufficientFee | UnauthorizedKey | NoAccount | MalformedPayload | OrderIdChanged)
             )
         {
             for (index, item) in payload.operation.get_items().iter().enumerate() {
@@ -597,6 +602,8 @@ impl Model {
             }
             self.deadlines.remove(&owner);
             self.deadlines.extend(deadline.map(|deadline| (owner, (deadline, false))));
+        } else if self.is_version_7 {
+            return Err(OrderVoided);
         }
         Ok(Receipt::EMPTY_SUCCESS)
     }
@@ -887,6 +894,10 @@ impl Model {
             ),
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
                 let old = self.remove_order(signer, market, order_id)?;
+                let origin = self.order_origins.get(&(signer, order_id));
+                if self.is_version_7 && origin.is_some_and(|origin| self.is_later(*origin)) {
+                    return Err(OrderVoided);
+                }
                 if new_order_id != order_id {
                     self.record_end(signer, old, OrderEndReason::Replaced);
                 }
@@ -1250,6 +1261,19 @@ fn generate_setting() -> impl Strategy<Value = Setting> {
     ]
 }
 
+fn is_renaming(item: &Operation) -> bool {
+    matches!(item, Operation::Replace { order_id, new_order_id, .. } if order_id != new_order_id)
+}
+
+/// Leaves few renamings, so that most replacements execute under rules version 7.
+fn remove_most_renamings(operation: &mut Operation) {
+    match operation {
+        Operation::Replace { order_id, new_order_id, .. } if *new_order_id != 0 => *new_order_id = *order_id,
+        Operation::Batch { items, .. } => items.iter_mut().for_each(remove_most_renamings),
+        _ => {}
+    }
+}
+
 fn describe_case(receipt: &Receipt, payload: &Payload) -> String {
     match receipt {
         Receipt::Failure { reason: OrderNotFound }
@@ -1300,10 +1324,10 @@ fn receipts_and_state_match_the_reference_model() {
     let config =
         Config { cases: 1500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
-    // Of the results of all blocks before rules version 5, of those of version 5, and of the others.
-    let digests = std::cell::RefCell::new([jonquil_types::Hash::default(); 3]);
+    // Of the results of all blocks before rules version 5, and of the cases that end with version 5, 6 and 7.
+    let digests = std::cell::RefCell::new([jonquil_types::Hash::default(); 4]);
     // Each case runs under rules version 2 alone, and with upgrades to each later version.
-    let check_case = |case: Case, block_counts: [u64; 3], has_version_6: bool| {
+    let check_case = |case: Case, block_counts: [u64; 3], last_version: u16| {
         let [version_2_block_count, version_3_block_count, version_4_block_count] = block_counts;
         let deposit = case.2.len() as u64 % 3;
         let (mut fee, amounts, blocks, rules) = case;
@@ -1343,7 +1367,13 @@ fn receipts_and_state_match_the_reference_model() {
             model.is_version_5 = model.is_version_4
                 && model.height.0 - upgrade_height - version_2_block_count - version_3_block_count
                     >= version_4_block_count;
-            model.is_version_6 = model.is_version_5 && has_version_6;
+            model.is_version_6 = model.is_version_5 && last_version >= 6;
+            // The blocks of version 6 before it leave aliases.
+            model.is_version_7 = model.is_version_6 && last_version >= 7 && model.height.0 > deposit;
+            operations
+                .iter_mut()
+                .filter(|_| model.is_version_7)
+                .for_each(|it| remove_most_renamings(&mut it.2.operation));
             // Earlier rules cannot decode a sponsor, so only the first transaction keeps one.
             operations
                 .iter_mut()
@@ -1356,6 +1386,7 @@ fn receipts_and_state_match_the_reference_model() {
                 model.is_version_4,
                 model.is_version_5,
                 model.is_version_6,
+                model.is_version_7,
             ];
             chain.rules_version = RulesVersion(versions.map(u16::from).iter().sum());
             (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
@@ -1401,8 +1432,11 @@ fn receipts_and_state_match_the_reference_model() {
                 (model, fee) = next;
             }
             model.assert_equal_parameters(&chain);
-            let digest =
-                &mut digests.borrow_mut()[if has_version_6 { 2 } else { usize::from(model.is_version_5) }];
+            let digest = &mut digests.borrow_mut()[if last_version >= 6 {
+                usize::from(last_version) - 4
+            } else {
+                usize::from(model.is_version_5)
+            }];
             *digest = jonquil_types::hash_parts(&[&digest.0, &chain.state.get_result_hash().0]);
             committed_blocks.push((Arc::new(block), chain.state.get_result_hash()));
         }
@@ -1414,17 +1448,18 @@ fn receipts_and_state_match_the_reference_model() {
         }
     };
     let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {
-        check_case(case.clone(), [u64::MAX; 3], false);
-        check_case(case.clone(), [case.0, u64::MAX, u64::MAX], false);
-        check_case(case.clone(), [0, 2 * case.0, u64::MAX], false);
-        check_case(case.clone(), [0, 0, case.0], false);
-        check_case(case.clone(), [0, 0, case.0], true);
+        check_case(case.clone(), [u64::MAX; 3], 5);
+        check_case(case.clone(), [case.0, u64::MAX, u64::MAX], 5);
+        check_case(case.clone(), [0, 2 * case.0, u64::MAX], 5);
+        check_case(case.clone(), [0, 0, case.0], 5);
+        check_case(case.clone(), [0, 0, case.0], 6);
+        check_case(case.clone(), [0; 3], 7);
         Ok(())
     });
     result.unwrap();
     // Failure reasons; successes with and without a sweep and a self-trade; aborts with and without a
     // rollback; the four other kinds of receipt; a trade key; the two voided operations; a mint, a burn and a reduction;
     // the reasons for the end of an order; a refund to a sponsor.
-    assert_eq!(covered_cases.borrow().len(), 29 + 4 + 2 + 4 + 1 + 2 + 3 + 7 + 1, "{covered_cases:?}");
+    assert_eq!(covered_cases.borrow().len(), 30 + 4 + 2 + 4 + 1 + 2 + 3 + 7 + 1, "{covered_cases:?}");
     assert_eq!(digests.into_inner().map(|digest| digest.to_string()), RESULT_DIGESTS);
 }

@@ -3,7 +3,7 @@
 mod support;
 
 use jonquil_exchange::*;
-use jonquil_types::{ParameterChange, PublicKey};
+use jonquil_types::{ParameterChange, PublicKey, RulesVersion};
 use support::{Chain, build_order, build_parameter_change, get_address};
 
 fn build_asset(asset: AssetId, symbol: &str, decimals: u8) -> Setting {
@@ -64,6 +64,19 @@ fn state_limit_and_fee_account_apply_from_the_next_block() {
     let balances = [0, 2, 9]
         .map(|account| chain.run_query(AccountQuery { address: get_address(account) }).get_balance(0).free);
     assert_eq!(balances, [1, 104, 1]);
+}
+
+#[test]
+fn asset_with_a_symbol_keeps_its_decimals_from_rules_version_7() {
+    for (rules_version, expected) in [(RulesVersion::V6, ("XBT", 6)), (RulesVersion::V7, ("WBTC", 8))] {
+        let mut chain = Chain::new(0, []);
+        chain.rules_version = rules_version;
+        for (symbol, decimals) in [("BTC", 8), ("WBTC", 8), ("XBT", 6)] {
+            chain.commit_settings(&[build_asset(1, symbol, decimals)]);
+        }
+        let definition = &chain.run_query(ChainParametersQuery::default()).assets[1].definition;
+        assert_eq!((definition.symbol.as_str(), definition.decimals), expected);
+    }
 }
 
 #[test]

@@ -130,7 +130,7 @@ fn cancel_of_a_signer_without_an_account_voids_its_order_in_a_full_state() {
 
 #[test]
 fn failed_replacement_cancels_its_order_beyond_the_reserve() {
-    let mut chain = build_full_chain();
+    let mut chain = build_full_chain().with_renamings();
     chain.commit_timed(1, 1, build_replacement(1, 100, 0));
     chain.commit_operations((2..=40).map(|recipient| (1, build_transfer(recipient, 1))));
     chain.commit_timed(1, 2, build_replacement(2, 101, 0));
@@ -146,7 +146,7 @@ fn full_state_allows_fills_transfers_replacements_and_cancels() {
     assert_eq!(chain.commit_operations(transfers), vec![Receipt::EMPTY_SUCCESS; 4]);
     let receipt = chain.commit_timed(2, 0, build_order(0, Side::Buy, 10, 5));
     assert_eq!((receipt.get_fills().len(), receipt.is_incomplete()), (1, true));
-    assert_eq!(chain.commit_timed(1, 0, build_replacement(1, 100, 11)).get_failure_reason(), None);
+    assert_eq!(chain.commit_timed(1, 0, build_replacement(1, 1, 11)).get_failure_reason(), None);
     chain.commit_timed(2, 2, build_cancel(7));
     assert!(count_state_entries(&chain.state).unwrap() >= 100);
 

@@ -69,7 +69,10 @@ impl Fixture {
 
     /// The replacement fails, so `alias` names the order.
     fn add_alias(&mut self, order_id: OrderId, alias: OrderId) {
+        let rules_version = self.chain.rules_version;
+        self.chain.rules_version = rules_version.min(RulesVersion::V6);
         self.commit_payload(build_replacement(order_id, alias, 0));
+        self.chain.rules_version = rules_version;
     }
 
     fn set_free_balance(&mut self, amount: u64) {

@@ -31,7 +31,7 @@ fn list_permutations(length: usize) -> Vec<Vec<usize>> {
 
 /// Returns the open order IDs after `operations`, which are in signing order, have executed in the order of `indexes`.
 fn execute_reordered(operations: &[Operation], indexes: &[usize]) -> Vec<OrderId> {
-    let mut chain = build_chain();
+    let mut chain = build_chain().with_renamings();
     indexes.iter().for_each(|&index| _ = chain.commit_timed(1, index as u64, operations[index].clone()));
     chain.list_order_ids(1)
 }
@@ -87,7 +87,7 @@ fn assert_chains_leave_no_order(chains: &[&[OrderId]]) {
     let expected_entry_count = count_state_entries(&chain.state);
     for operations in sequences {
         for indexes in list_permutations(operations.len()) {
-            let mut chain = build_chain();
+            let mut chain = build_chain().with_renamings();
             let transactions = indexes.iter().map(|&index| (1, index as u64, operations[index].clone()));
             chain.commit_block(&chain.build_timed_block(transactions));
             assert_eq!(chain.list_order_ids(1), [0; 0], "{indexes:?} of {operations:?}");
@@ -114,7 +114,7 @@ fn chains_that_share_ids_leave_no_order_in_any_execution_order() {
 
 #[test]
 fn new_id_of_a_failed_replacement_names_the_old_order_only_for_its_signer_and_until_it_is_reused() {
-    let mut chain = build_chain();
+    let mut chain = build_chain().with_renamings();
     let delegation = Some(Delegation { account: get_address(1), grant_id: 1 });
     chain.commit_timed(1, 0, Operation::GrantKey { key: get_address(2) });
     chain.commit_timed(1, 1, build_bid(1));
@@ -134,7 +134,7 @@ fn new_id_of_a_failed_replacement_names_the_old_order_only_for_its_signer_and_un
 
 #[test]
 fn failed_replacements_keep_their_orders_for_a_signer_that_reuses_the_new_id() {
-    let (mut chain, order_ids) = (build_chain(), 0..2 * MAX_ALIASED_ORDERS as u64);
+    let (mut chain, order_ids) = (build_chain().with_renamings(), 0..2 * MAX_ALIASED_ORDERS as u64);
     chain.commit_operations(order_ids.clone().map(|order_id| (1, build_bid(order_id))));
     order_ids
         .clone()
@@ -144,7 +144,7 @@ fn failed_replacements_keep_their_orders_for_a_signer_that_reuses_the_new_id() {
 
 #[test]
 fn aborted_batch_that_reuses_the_id_of_a_cancelled_order_can_be_repeated() {
-    let mut chain = build_chain();
+    let mut chain = build_chain().with_renamings();
     chain.commit_operations([1, 2].map(|order_id| (1, build_bid(order_id))));
     let build_shift =
         |price| build_batch(BatchMode::AllOrNothing, &[build_cancel(1), build_replacement(2, 1, price)]);
@@ -225,7 +225,7 @@ fn assert_random_programs_leave_no_order(draw_items: impl Fn(&mut ChaCha8Rng) ->
             items
         };
         let programs = Vec::from_iter((0..SIGNER_COUNT).map(|account| (account, draw_program())));
-        let mut chain = Chain::new(0, (0..SIGNER_COUNT).map(|account| (account, 0, 1000)));
+        let mut chain = Chain::new(0, (0..SIGNER_COUNT).map(|account| (account, 0, 1000))).with_renamings();
         let transactions = programs.iter().flat_map(|(account, items)| {
             items.iter().map(|(valid_from, item)| (*account, *valid_from, item.clone()))
         });

@@ -87,10 +87,7 @@ pub fn build_operation(index: u64) -> Operation {
     match index % 7 {
         0 => Operation::Transfer { to: ADDRESSES[7], asset: 1, amount: 5 },
         5 => Operation::Cancel { market, order_id: index.saturating_sub(10) },
-        6 => {
-            let (order_id, new_order_id) = (index - 5, index);
-            Operation::Replace { market, order_id, new_order_id, price, quantity, post_only: false }
-        }
+        6 => Operation::build_replacement(market, index - 5, price, quantity),
         _ => Operation::Place { market, order_id, side, price, quantity, time_in_force: TimeInForce::Gtc },
     }
 }

@@ -73,7 +73,7 @@ pub fn build_trace_seeds() -> Vec<Vec<u8>> {
     let operations = [
         r#""op":"transfer","to":2,"asset":0,"amount":5,"size":4200"#,
         r#""op":"place","market":0,"order_id":1,"side":"buy","price":9,"quantity":2,"time_in_force":"gtc""#,
-        r#""op":"replace","market":0,"order_id":1,"new_order_id":2,"price":8,"quantity":2"#,
+        r#""op":"replace","market":0,"order_id":1,"price":8,"quantity":2"#,
         r#""op":"cancel","market":1,"order_id":2"#,
         r#""op":"read_account""#,
         r#""op":"read_book","market":0,"depth":5"#,

@@ -69,7 +69,9 @@ fn sign_random_transaction(
     let operation = match rng.random_range(0..4) {
         0 => Operation::Transfer { to: key.get_public_key(), asset: 0, amount: 1 },
         1 => Operation::Place { market, order_id, side, price, quantity, time_in_force },
-        2 => Operation::Replace { market, order_id, new_order_id: 0, price, quantity, post_only: true },
+        2 => {
+            Operation::Replace { market, order_id, new_order_id: order_id, price, quantity, post_only: true }
+        }
         _ => Operation::Cancel { market, order_id },
     };
     let payload = Payload { memo: vec![0; rng.random_range(0..190)], ..operation.into() };

@@ -190,6 +190,11 @@ impl NativeClient {
         self.executor.shut_down();
     }
 
+    /// Return `Signer.get_time_us`. Await it before the first signing, so that this does not block the event loop.
+    fn fetch_time_us(&self, py: Python<'_>) -> PyResult<Call> {
+        self.start_call(py, |client| async move { client.fetch_time().await })
+    }
+
     /// Send `transaction`, with failover, and return its verified confirmation or raise a `SubmissionError`.
     ///
     /// A failed operation is confirmed too: check `failure_reason`. Interrupting the call recalls nothing.

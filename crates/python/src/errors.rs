@@ -1,6 +1,6 @@
 //! Builds the exceptions that `python/jonquil/errors.py` defines.
 
-use jonquil_client::{ClientError, ErrorKind, Outcome, VerificationError};
+use jonquil_client::{ClientError, ErrorKind, Outcome, SigningError, VerificationError};
 use jonquil_types::TransactionId;
 use pyo3::prelude::*;
 
@@ -34,6 +34,21 @@ pub fn build_closed_error(py: Python<'_>) -> PyErr {
 
 pub fn convert_error(py: Python<'_>, error: &ClientError) -> PyErr {
     to_error(error.to_python(py))
+}
+
+pub fn convert_signing_error(py: Python<'_>, error: &SigningError) -> PyErr {
+    match error {
+        SigningError::UnverifiedClock(_) => {
+            to_error(build_exception(py, "UnverifiedClockError", &error.to_string()))
+        }
+        _ => build_value_error(error),
+    }
+}
+
+impl<T: ToPython> ToPython for Result<T, SigningError> {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        self.as_ref().map_err(|error| convert_signing_error(py, error))?.to_python(py)
+    }
 }
 
 impl ToPython for ClientError {

@@ -2,8 +2,7 @@
 
 use jonquil_client::{
     AccountEntry, AccountFill, AccountOrderEnd, ActivityReport, BookUpdate, Confirmation, HistoryPage,
-    NodeStatus, SignedOrder, TransactionDetails, TransactionLookup, ValidatorActivity, Verified,
-    VerifiedBlock,
+    NodeStatus, TransactionDetails, TransactionLookup, ValidatorActivity, Verified, VerifiedBlock,
 };
 use jonquil_exchange::{
     Account, Allowance, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, FeeIncome, Fill,
@@ -322,11 +321,6 @@ convert_records! {
         market,
         order_id,
         signed_before as signed_before_us,
-    }
-    SignedOrder: SignedOrder { valid_from, market, order_id } => SignedOrder {
-        valid_from as valid_from_us,
-        market,
-        order_id,
     }
     NodeStatus: status => NodeStatus {
         chain_id: status.chain_id,

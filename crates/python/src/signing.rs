@@ -7,10 +7,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use jonquil_client::changes::{read_json_file, review_and_approve_change};
-use jonquil_client::{
-    DEFAULT_LIFETIME, SessionSigner, SigningError, TransactionSigner, record_signing, reserve_lifetime,
-};
-use jonquil_exchange::{Delegation, Operation, Payload, decode_payload};
+use jonquil_client::{DEFAULT_LIFETIME, SessionSigner, SigningError, TransactionSigner, record_signing};
+use jonquil_exchange::{Delegation, Operation, Payload, PayloadView, decode_payload};
 use jonquil_types::key_file::{read_key_file, write_key_file};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Timestamp, ValidityWindow, write_json_file};
@@ -21,7 +19,7 @@ use crate::conversion::{
     Bytes, FromPython, PythonResult, ToPython, build_value_error, convert_argument, convert_memo,
     convert_seconds,
 };
-use crate::errors::convert_file_error;
+use crate::errors::{convert_file_error, convert_signing_error};
 
 /// An Ed25519 secret key. It cannot be pickled, and its `repr` shows only the address.
 #[pyclass(frozen, module = "jonquil._native")]
@@ -59,8 +57,16 @@ fn read_random_bytes<const LENGTH: usize>() -> PyResult<[u8; LENGTH]> {
     Ok(bytes)
 }
 
+/// Waits without the GIL until `signer` has a verified time.
+fn verify_clock(py: Python<'_>, signer: &TransactionSigner) -> PyResult<()> {
+    let result = signer.find_clock_poll().map_or(Ok(()), |poll| py.detach(|| poll.wait_for_result()));
+    result.map_err(|error| convert_signing_error(py, &error))
+}
+
 impl<'a> SigningArguments<'a> {
+    /// Also verifies the clock of `signer`, if the signing reads it.
     fn new(
+        signer: &TransactionSigner,
         operation: &Bound<'_, PyAny>,
         memo: Option<&'a Bound<'_, PyAny>>,
         lifetime: Option<f64>,
@@ -69,12 +75,12 @@ impl<'a> SigningArguments<'a> {
         let lifetime =
             lifetime.map_or(Ok(DEFAULT_LIFETIME), |seconds| convert_seconds("lifetime", seconds))?;
         let build_window = |valid_from| ValidityWindow { valid_from, expires_at: valid_from + lifetime };
-        Ok(Self {
-            operation: Operation::from_python(operation)?,
-            memo: memo.map(convert_memo).transpose()?.unwrap_or_default(),
-            lifetime,
-            window: valid_from_us.map(Timestamp).map(build_window),
-        })
+        let (py, operation) = (operation.py(), Operation::from_python(operation)?);
+        let memo = memo.map(convert_memo).transpose()?.unwrap_or_default();
+        if valid_from_us.is_none() || !operation.can_be_post_dated() {
+            verify_clock(py, signer)?;
+        }
+        Ok(Self { operation, memo, lifetime, window: valid_from_us.map(Timestamp).map(build_window) })
     }
 }
 
@@ -157,13 +163,14 @@ impl Signer {
     /// Return a new transaction. Two calls make two transactions, and both execute.
     ///
     /// The validity window starts at `valid_from_us`, or else 5 s ago and after that of every earlier call. It ends
-    /// `lifetime` seconds after now, or after `valid_from_us`.
+    /// `lifetime` seconds after now, or after `valid_from_us`. Only payments and removals can be post-dated.
     ///
     /// The transaction joins the default session of the key. With `nonce` or `valid_from_us`, or in a process that has
     /// no open client, it is independent of all others instead.
     #[pyo3(signature = (operation, *, memo=None, lifetime=None, nonce=None, valid_from_us=None))]
     fn sign_operation(
         &self,
+        py: Python<'_>,
         operation: &Bound<'_, PyAny>,
         memo: Option<&Bound<'_, PyAny>>,
         lifetime: Option<f64>,
@@ -171,7 +178,7 @@ impl Signer {
         valid_from_us: Option<u64>,
     ) -> PyResult<Transaction> {
         let SigningArguments { operation, memo, lifetime, window } =
-            SigningArguments::new(operation, memo, lifetime, valid_from_us)?;
+            SigningArguments::new(&self.signer, operation, memo, lifetime, valid_from_us)?;
         let signed = match (nonce, window) {
             (None, None) => self.signer.sign_with_lifetime(operation, memo, lifetime),
             (None, Some(window)) => self.signer.sign_in_window(operation, memo, window),
@@ -180,17 +187,21 @@ impl Signer {
                 self.sign_with_nonce(&payload, nonce, lifetime, window)
             }
         };
-        signed.map(Transaction).map_err(build_value_error)
+        signed.map(Transaction).map_err(|error| convert_signing_error(py, &error))
     }
 
-    /// Open a session beside the default one, for example for a post-dated schedule. It does not survive `fork`.
+    /// Open a session beside the default one, for example for post-dated payments. It does not survive `fork`.
     fn open_session(&self) -> Session {
         Session(self.signer.open_session())
     }
 
-    /// Return the orders of the default session that were signed before a step back of the clock, and are not valid yet.
-    fn list_post_dated_orders<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        self.signer.list_post_dated_orders().to_python(py)
+    /// Return the time with which this process signs, for deadlines and `valid_from_us`.
+    ///
+    /// It is the system clock, but with an open client at most about 2 s after the chain's time. Like signing, it may wait
+    /// for a recent block first, and raises `UnverifiedClockError` in a stall or an outage.
+    fn get_time_us<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        verify_clock(py, &self.signer)?;
+        self.signer.get_time().to_python(py)
     }
 }
 
@@ -205,9 +216,10 @@ impl Signer {
         match window {
             // These bytes are not recorded as new, because the caller may have signed and sent them before.
             Some(window) => self.signer.sign_payload(payload, nonce, window),
-            None => {
-                self.signer.sign_payload(payload, nonce, reserve_lifetime(lifetime)).inspect(record_signing)
-            }
+            None => self
+                .signer
+                .sign_payload(payload, nonce, self.signer.reserve_window(lifetime)?)
+                .inspect(record_signing),
         }
     }
 }
@@ -223,18 +235,19 @@ impl Session {
     #[pyo3(signature = (operation, *, memo=None, lifetime=None, valid_from_us=None))]
     fn sign_operation(
         &self,
+        py: Python<'_>,
         operation: &Bound<'_, PyAny>,
         memo: Option<&Bound<'_, PyAny>>,
         lifetime: Option<f64>,
         valid_from_us: Option<u64>,
     ) -> PyResult<Transaction> {
         let SigningArguments { operation, memo, lifetime, window } =
-            SigningArguments::new(operation, memo, lifetime, valid_from_us)?;
+            SigningArguments::new(self.0.get_signer(), operation, memo, lifetime, valid_from_us)?;
         let signed = match window {
             Some(window) => self.0.sign_in_window(operation, memo, window),
             None => self.0.sign_with_lifetime(operation, memo, lifetime),
         };
-        signed.map(Transaction).map_err(build_value_error)
+        signed.map(Transaction).map_err(|error| convert_signing_error(py, &error))
     }
 
     fn __repr__(&self) -> String {
@@ -243,8 +256,9 @@ impl Session {
 }
 
 impl Transaction {
-    fn decode_payload(&self) -> PyResult<Payload> {
-        Payload::from_bytes(self.0.get_payload()).map_err(build_value_error)
+    /// A valid block can hold a skip, and a payload that does not decode.
+    fn decode_payload(&self) -> Option<PayloadView<'_>> {
+        decode_payload(self.0.get_payload()).ok()
     }
 }
 
@@ -298,30 +312,37 @@ impl Transaction {
         self.0.get_window().expires_at.0
     }
 
+    /// Whether a library has signed it in place of an abandoned transaction. It has no operation, fee or effect.
+    #[getter]
+    fn get_is_skip(&self) -> bool {
+        self.0.is_skip()
+    }
+
+    /// `None` for a skip and for an invalid payload, whose other members are `None` or empty too.
     #[getter]
     fn get_operation<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        self.decode_payload()?.operation.to_python(py)
+        self.decode_payload().map(|payload| payload.operation).to_python(py)
     }
 
     #[getter]
     fn get_delegation<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        self.decode_payload()?.delegation.to_python(py)
+        self.decode_payload().and_then(|payload| payload.delegation).to_python(py)
     }
 
     #[getter]
     fn get_sponsor<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        self.decode_payload()?.sponsor.to_python(py)
+        self.decode_payload().and_then(|payload| payload.sponsor).to_python(py)
     }
 
     #[getter]
     fn get_memo<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        Bytes(&self.decode_payload()?.memo).to_python(py)
+        Bytes(self.decode_payload().map(|payload| payload.memo).unwrap_or_default()).to_python(py)
     }
 
-    /// The old order IDs that its cancels and orders also act on.
+    /// The old order IDs that its items also act on. Only the libraries of rules version 6 sign any.
     #[getter]
     fn get_former_ids<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        decode_payload(self.0.get_payload()).map_err(build_value_error)?.former_ids.to_python(py)
+        self.decode_payload().map(|payload| payload.former_ids).unwrap_or_default().to_python(py)
     }
 
     fn __hash__(&self) -> u64 {

@@ -66,9 +66,9 @@ fn check_settings(
     backend.visit_state(&mut |state, _| {
         let parameters = ChainParametersQuery::default().read_state(state).ok();
         result = parameters.filter(|_| state.get_height() >= min_height).map(|old| {
-            old.check_listed_markets(&old.clone().apply_change(change)?, |market| {
-                has_open_orders(state, market)
-            })
+            let new = old.clone().apply_change(change)?;
+            old.check_decimals(&new)?;
+            old.check_listed_markets(&new, |market| has_open_orders(state, market))
         });
     });
     let result =

@@ -40,6 +40,11 @@ pub trait Application {
         false
     }
 
+    /// Whether an origin may admit a transaction with the untrusted `payload` long before its `valid_from`.
+    fn can_be_post_dated(_payload: &[u8]) -> bool {
+        true
+    }
+
     /// Whether `receipt` is that of a transaction that could not pay its fee.
     fn is_unpaid_receipt(_receipt: &[u8]) -> bool {
         false

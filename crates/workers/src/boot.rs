@@ -107,6 +107,7 @@ impl ChainCursor {
         let mempool = Mempool::new(parameters.mempool.clone(), A::classify_payload, parameters.seed)
             .with_cost_function(A::compute_cost)
             .with_removal_function(A::is_removal)
+            .with_post_dating_function(A::can_be_post_dated)
             .with_unpaid_function(A::is_unpaid_receipt);
         Self {
             history_start,

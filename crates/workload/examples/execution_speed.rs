@@ -129,16 +129,22 @@ fn convert_record(record: TraceRecord) -> Result<Transaction> {
     build_transaction(record.account, &record.to_payload(derive_address).expect("read_rate is 0"))
 }
 
-/// Places asks above the price of the sweeps if `step` is 0, and otherwise replaces those of the previous step.
+/// Places asks above the price of the sweeps if `step` is 0, and otherwise replaces them.
 fn build_requote(account: u32, market: u16, step: u64) -> Result<Transaction> {
     let item_count = 100;
     let build_item = |index| {
-        let new_order_id = 2 * FIRST_BOOK_ORDER_ID + step * item_count + index;
-        let (order_id, price, quantity) = (new_order_id - item_count, 3000 + index + step % 2, 1);
+        let (order_id, price, quantity) = (2 * FIRST_BOOK_ORDER_ID + index, 3000 + index + step % 2, 1);
         let (side, time_in_force) = (Side::Sell, TimeInForce::PostOnly);
         match step {
-            0 => Operation::Place { market, order_id: new_order_id, side, price, quantity, time_in_force },
-            _ => Operation::Replace { market, order_id, new_order_id, price, quantity, post_only: true },
+            0 => Operation::Place { market, order_id, side, price, quantity, time_in_force },
+            _ => Operation::Replace {
+                market,
+                order_id,
+                new_order_id: order_id,
+                price,
+                quantity,
+                post_only: true,
+            },
         }
     };
     let items = (0..item_count).map(build_item).collect();

@@ -81,7 +81,7 @@ pub enum TraceOperation {
     Replace {
         market: MarketId,
         order_id: u64,
-        /// `None` keeps `order_id`.
+        /// A trace is invalid if it differs from `order_id`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         new_order_id: Option<u64>,
         price: u64,
@@ -205,6 +205,11 @@ impl TraceHeader {
             bail!("size {size} needs a memo above the limit of {MAX_MEMO_BYTES} bytes");
         }
         match record.operation {
+            TraceOperation::Replace { order_id, new_order_id: Some(new_order_id), .. }
+                if new_order_id != order_id =>
+            {
+                bail!(jonquil_exchange::PayloadError::OrderIdChanged { order_id, new_order_id })
+            }
             TraceOperation::Transfer { to, asset, .. } => {
                 check_index("to", to, "account_count", self.account_count)?;
                 check_index("asset", asset.into(), "asset_count", self.asset_count.into())

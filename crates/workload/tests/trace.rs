@@ -13,7 +13,7 @@ const OPERATIONS: [&str; 8] = [
     r#""op":"transfer","to":17,"asset":2,"amount":500"#,
     r#""op":"place","market":0,"order_id":91,"side":"buy","price":10050,"quantity":7,"time_in_force":"gtc""#,
     r#""op":"place","market":3,"order_id":9,"side":"sell","price":1,"quantity":7,"time_in_force":"post_only""#,
-    r#""op":"replace","market":3,"order_id":91,"new_order_id":92,"price":10051,"quantity":7"#,
+    r#""op":"replace","market":3,"order_id":91,"price":10051,"quantity":7"#,
     r#""op":"cancel","market":3,"order_id":91"#,
     r#""op":"read_account""#,
     r#""op":"read_book","market":3,"depth":10"#,
@@ -63,15 +63,18 @@ fn size_is_the_size_of_the_signed_transaction() {
 }
 
 #[test]
-fn a_replacement_keeps_its_order_id_unless_it_has_a_new_one() {
-    for (field, expected_id) in [("", 91), (r#","new_order_id":92"#, 92)] {
+fn a_replacement_keeps_its_order_id() {
+    let parse_replacement = |field: &str| {
         let operation = format!(r#""op":"replace","market":3,"order_id":91,"price":1,"quantity":7{field}"#);
-        let records = parse_trace(&format!("{HEADER}\n{}", format_record(0, &operation))).unwrap();
-        let operation = records[0].to_payload(|_| PublicKey([9; 32])).unwrap().operation;
-        assert!(
-            matches!(operation, Operation::Replace { order_id: 91, new_order_id, .. } if new_order_id == expected_id)
-        );
+        parse_trace(&format!("{HEADER}\n{}", format_record(0, &operation)))
+    };
+    for field in ["", r#","new_order_id":91"#] {
+        let operation =
+            parse_replacement(field).unwrap()[0].to_payload(|_| PublicKey([9; 32])).unwrap().operation;
+        assert_eq!(operation, Operation::build_replacement(3, 91, 1, 7));
     }
+    let error = parse_replacement(r#","new_order_id":92"#).unwrap_err();
+    assert!(format!("{error:#}").contains("an order keeps its ID"), "{error:#}");
 }
 
 #[test]

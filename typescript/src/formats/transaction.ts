@@ -54,7 +54,7 @@ export class Transaction implements ValidityWindow {
 
   private constructor(bytes: Uint8Array) {
     const message = bytes.subarray(0, -SIGNATURE_BYTES);
-    if (message.length <= ENVELOPE_BYTES || bytes.length > MAX_TRANSACTION_BYTES) {
+    if (message.length < ENVELOPE_BYTES || bytes.length > MAX_TRANSACTION_BYTES) {
       throw new RangeError(
         `transaction of ${bytes.length} bytes is truncated or exceeds ${MAX_TRANSACTION_BYTES}`,
       );
@@ -103,7 +103,7 @@ export class Transaction implements ValidityWindow {
   }
 
   get isSkip(): boolean {
-    return this.#payloadBytes.length === 0;
+    return this.sessionId !== undefined && this.#payloadBytes.length === 0;
   }
 
   /** It is `undefined` for a skip and for a malformed payload. */

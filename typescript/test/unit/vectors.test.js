@@ -92,6 +92,19 @@ describe("signing.json", () => {
   });
 });
 
+describe.each(readVectors("contents").blocks)("contents.json: $name", ({ transactions }) => {
+  test.each(transactions)("decodes $name", ({ expected, ...vector }) => {
+    const { isSkip, payload } = Transaction.fromBase64(vector.transaction);
+    expect(isSkip).toBe(expected.isSkip);
+    if (expected.payload) {
+      const { operation, memo } = expected.payload;
+      expect(payload).toMatchObject({ operation: { op: operation.op }, memo: decodeHex(memo) });
+    } else expect(payload).toBeUndefined();
+    const { receipt } = linkedReceiptCoder.decode(decodeBase64(vector.receipt));
+    expect([receipt.result, receipt.reason]).toEqual([expected.receipt.result, expected.receipt.reason]);
+  });
+});
+
 describe("proofs.json", () => {
   test.each(proofs.headers)("header: $name", async ({ certifiedHeader, expected }) => {
     const client = await serveAnswers({ getBlock: () => ({ height: 1, certifiedHeader }) });
@@ -313,10 +326,7 @@ describe("execution.json", () => {
     };
     expect(decodeMarketEvents(decodeBase64(events)).trades).toMatchObject([trade]);
     expect(decodeCharges(decodeBase64(charges), 0)).toEqual({ fee: 1n, deposit: 24n, refund: 0n });
-    expect(decodeOrderEnds(decodeBase64(orderEnds)).map(({ reason }) => reason)).toEqual([
-      "filled",
-      "replaced",
-    ]);
+    expect(decodeOrderEnds(decodeBase64(orderEnds)).map(({ reason }) => reason)).toEqual(["filled"]);
   });
 });
 

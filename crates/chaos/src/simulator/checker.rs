@@ -82,11 +82,6 @@ impl Checker {
         &self.state
     }
 
-    /// Whether the session of `transaction` has reached or passed it.
-    pub fn is_superseded(&self, transaction: &Transaction) -> bool {
-        self.session_floors.get(&transaction.get_nonce_key()) >= Some(&transaction.get_window().valid_from)
-    }
-
     pub fn get_block_time(&self) -> Timestamp {
         self.chain.last().map_or(Timestamp(0), |tip| tip.block.get_header().time)
     }

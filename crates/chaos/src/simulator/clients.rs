@@ -91,7 +91,9 @@ fn draw_operation(rng: &mut ChaCha8Rng) -> Operation {
             Operation::Place { market, order_id, side, price, quantity, time_in_force }
         }
         6 => {
-            let new_order_id = rng.random_range(0..ORDER_ID_COUNT);
+            // These clients bypass the RPC server, which refuses a new ID. A block can still hold one.
+            let new_order_id =
+                Some(rng.random_range(0..ORDER_ID_COUNT)).filter(|id| *id == 0).unwrap_or(order_id);
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only: rng.random() }
         }
         _ => Operation::Cancel { market, order_id },

@@ -44,10 +44,10 @@ pub enum Defect {
     NoSkip,
     /// The library signs no skip for a transaction that was never submitted.
     WaitsForUnsubmitted,
-    /// After a step back of the clock, no cancel follows the post-dated orders.
-    NoTrailingCancel,
-    /// Each replacement changes the order ID, and no transaction states a former ID.
-    RenamedOrders,
+    /// A process signs by its system clock alone.
+    UncappedClock,
+    /// The signing time is capped, but `valid_from` follows a step back of the clock by over 5 s.
+    DecreasingValidFrom,
     /// The fee check removes an unpaid transaction, and keeps its successors.
     FeeCheckIgnoresSessions,
     /// A start restores the session floors of only the last block.

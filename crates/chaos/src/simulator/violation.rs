@@ -22,7 +22,19 @@ pub enum ViolationKind {
     /// An outcome of the library or an answer of an RPC server contradicts the reference chain.
     WrongOutcome,
     DoublePayment,
+    /// The payments of one process execute out of their signing order.
+    PaymentOrder,
     OrderOpenAfterCancel,
+    /// An order has ended without a cancel of its ID or a deadline.
+    UnnamedOrderRemoved,
+    /// A replacement, a schedule-cancel, or a cancel of the same process has overridden a later operation.
+    OperationUndone,
+    /// An operation fails with `order_voided` because of an earlier one.
+    FalseVoiding,
+    /// A successful schedule-cancel has not set its deadline, or an earlier order rests after that.
+    DeadlineMissed,
+    /// A default window has not begun when it is signed.
+    PostDatedWindow,
     /// The library has signed an operation that the application has not asked for.
     UnrequestedOperation,
     /// After the healing, a submission gets no outcome or a cancel is not confirmed.

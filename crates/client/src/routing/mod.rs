@@ -68,11 +68,6 @@ pub enum Event<C = Confirmation> {
         transaction: Transaction,
         session: Session,
     },
-    /// A cancel of [`crate::session::RecentOrders`]. No caller would learn of its refusal, so it is resent until it expires.
-    TrailingCancelSubmitted {
-        route: RouteId,
-        transaction: Transaction,
-    },
     /// `replies` has one element for each transaction of the call.
     Replied {
         call: CallId,
@@ -254,11 +249,6 @@ impl<C> Router<C> {
         heights.max().unwrap_or_default()
     }
 
-    /// Whether the transaction `id` is unresolved, and no node has accepted it.
-    pub fn is_unaccepted(&self, id: TransactionId) -> bool {
-        self.streams.is_unaccepted(id)
-    }
-
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
         self.next_tick_at.into_iter().chain(self.streams.get_flush_deadline()).min()
     }
@@ -274,9 +264,6 @@ impl<C> Router<C> {
             Event::Submitted { route, transaction } => self.handle_submission(route, transaction, None, now),
             Event::SubmittedInSession { route, transaction, session } => {
                 self.handle_submission(route, transaction, Some(session), now);
-            }
-            Event::TrailingCancelSubmitted { route, transaction } => {
-                self.streams.add_trailing_cancel(route, transaction, &mut self.routes, now);
             }
             Event::Replied { call, replies } => self.handle_replies(call, replies, time),
             Event::Certified { endpoint, height } => self.routes.record_height(endpoint, height, time),

@@ -9,10 +9,7 @@
 
 mod expiries;
 pub(crate) mod gate;
-mod order_log;
-mod recent_orders;
 pub(crate) mod registry;
-mod renamings;
 mod submissions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::locks::Mutex;
-use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, FormerId, Operation, Payload, append_former_ids};
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Operation, Payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{
     SessionPosition, Timestamp, Transaction, TransactionError, TransactionId, ValidityWindow,
@@ -30,9 +27,6 @@ use jonquil_types::{
 
 use self::expiries::Expiries;
 use self::gate::{Reason, TransactionStatus};
-pub use self::order_log::{MissedOrders, OrderLog, SignedOrder, TrailingCancel};
-pub use self::recent_orders::RecentOrders;
-pub use self::renamings::{FormerIds, Renamings, Signing, compute_capacity};
 pub(crate) use self::submissions::RefusalDecision;
 use crate::signing::{SigningError, encode_payload};
 use crate::small_map::SmallMap;
@@ -43,9 +37,6 @@ const MAX_UNSUBMITTED_AGE: Duration = Duration::from_secs(1);
 
 /// Beyond it, a session forgets the oldest reasons of abandonments.
 const MAX_REASON_COUNT: usize = 1024;
-
-/// The smallest distance of two positions.
-pub(crate) const POSITION_STEP: Duration = Duration::from_micros(1);
 
 /// [`Transaction::sign_in_session`] with the key and the chain of one signer.
 pub trait SignFunction:
@@ -244,7 +235,10 @@ impl Session {
             Timestamp(0) => *time + MAX_UNSUBMITTED_AGE,
             _ => slot.expires_at,
         });
-        valid_from > state.last_valid_from && end.is_none_or(|end| valid_from < end)
+        // It also continues while a submitted transaction with a longer window can execute.
+        let has_open_window =
+            || state.retained.values().any(|slot| slot.transaction.is_some() && valid_from < slot.expires_at);
+        valid_from > state.last_valid_from && end.is_none_or(|end| valid_from < end || has_open_window())
     }
 
     /// Signs `payload` as the next transaction. `window.valid_from` must exceed that of the previous one.
@@ -253,19 +247,8 @@ impl Session {
         payload: &Payload,
         window: ValidityWindow,
     ) -> Result<Transaction, SigningError> {
-        self.sign_with_former_ids(payload, &[], window)
-    }
-
-    /// [`Self::sign_payload`] with the result of [`Renamings::record_signing`].
-    pub fn sign_with_former_ids(
-        &self,
-        payload: &Payload,
-        former_ids: &[FormerId],
-        window: ValidityWindow,
-    ) -> Result<Transaction, SigningError> {
-        let mut bytes = encode_payload(payload)?;
-        append_former_ids(&mut bytes, former_ids);
-        let reservation = self.reserve_position(payload, || window)?;
+        let bytes = encode_payload(payload)?;
+        let reservation = self.reserve_position(payload, || Ok(window))?;
         reservation.sign_payload(&bytes).inspect_err(|_| reservation.release_position())
     }
 
@@ -274,11 +257,11 @@ impl Session {
     pub(crate) fn reserve_position(
         &self,
         payload: &Payload,
-        select_window: impl FnOnce() -> ValidityWindow,
+        select_window: impl FnOnce() -> Result<ValidityWindow, SigningError>,
     ) -> Result<Reservation, SigningError> {
         let mut state = self.0.state.lock();
         let previous_valid_from = state.last_valid_from;
-        let window @ ValidityWindow { valid_from, .. } = select_window();
+        let window @ ValidityWindow { valid_from, .. } = select_window()?;
         if valid_from <= previous_valid_from {
             return Err(SigningError::WindowOutOfOrder { valid_from, previous_valid_from });
         }

@@ -3,15 +3,16 @@
 //! Only the threads of callers lock the registry. In Python they hold the GIL, so no fork copies it while it is locked.
 //! A child discards it, and so never locks a session that a thread of its parent was using.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, MutexGuard, Weak};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use jonquil_api::locks::Mutex;
 use jonquil_exchange::Payload;
-use jonquil_types::{Address, ChainId, Timestamp, Transaction, ValidityWindow};
+use jonquil_types::{Address, ChainId, Timestamp, Transaction};
 
 use super::{Reservation, Session, SharedSession, SignFunction};
+use crate::clock::process::ClockHandle;
 use crate::signing::SigningError;
 use crate::{TransactionSigner, record_signing};
 
@@ -22,8 +23,6 @@ const MIN_PRUNING_COUNT: usize = 64;
 
 static SHARDS: LazyLock<[Mutex<Shard>; SHARD_COUNT]> =
     LazyLock::new(|| std::array::from_fn(|_| Mutex::default()));
-/// A process ID in the upper half, and the number of its open clients in the lower.
-static OPEN_CLIENTS: AtomicU64 = AtomicU64::new(0);
 
 /// The signer, and the account and grant of its delegation.
 type SignerKey = (ChainId, Address, Option<(Address, u64)>);
@@ -37,9 +36,14 @@ struct Shard {
 }
 
 impl Shard {
-    fn insert_session(&mut self, signer: Address, session: Session) -> Session {
+    fn insert_session(
+        &mut self,
+        signer: Address,
+        session: Session,
+        read_time: impl FnOnce() -> Timestamp,
+    ) -> Session {
         if self.sessions.len() >= self.pruning_count {
-            self.prune_sessions(Timestamp::read_system_clock());
+            self.prune_sessions(read_time());
         }
         self.sessions.insert((signer, session.get_session_id()), session.clone());
         session
@@ -71,72 +75,31 @@ fn lock_shard(signer: Address, process_id: u32) -> MutexGuard<'static, Shard> {
     shard
 }
 
-/// Returns 0 if `open_clients` is inherited from the parent of `process_id`.
-fn count_clients(open_clients: u64, process_id: u32) -> u32 {
-    if open_clients >> 32 == u64::from(process_id) { open_clients as u32 } else { 0 }
-}
-
-/// Counts as an open client until it is released or dropped.
-pub(crate) struct ClientRegistration {
-    pub process_id: u32,
-    is_released: AtomicBool,
-}
-
-impl ClientRegistration {
-    pub fn new() -> Self {
-        let process_id = std::process::id();
-        let add_client =
-            |value| Some(u64::from(process_id) << 32 | u64::from(count_clients(value, process_id) + 1));
-        _ = OPEN_CLIENTS.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_client);
-        Self { process_id, is_released: false.into() }
-    }
-
-    pub fn release_client(&self) {
-        if !self.is_released.swap(true, Ordering::Relaxed) {
-            let remove_client = |value| (count_clients(value, self.process_id) > 0).then(|| value - 1);
-            _ = OPEN_CLIENTS.fetch_update(Ordering::Relaxed, Ordering::Relaxed, remove_client);
-        }
-    }
-}
-
-impl Drop for ClientRegistration {
-    fn drop(&mut self) {
-        self.release_client();
-    }
-}
-
-/// Without one, no submission tells this process the outcome of what it signs.
-pub(crate) fn has_open_client(process_id: u32) -> bool {
-    count_clients(OPEN_CLIENTS.load(Ordering::Relaxed), process_id) > 0
-}
-
-/// Returns the next position of the default session of `signer`, or `None` in a process without a client, where nothing
-/// would tell the session which of its transactions to abandon.
+/// Returns the next position of the default session of `signer`.
 pub(crate) fn reserve_default_position(
     signer: &TransactionSigner,
     payload: &Payload,
-    reserve_window: impl FnOnce() -> ValidityWindow,
-) -> Option<Result<Reservation, SigningError>> {
-    let (process_id, address) = (std::process::id(), signer.get_address());
-    if !has_open_client(process_id) {
-        return None;
-    }
-    let mut shard = lock_shard(address, process_id);
-    let (session, window) = (shard.find_default_session(signer), reserve_window());
+    clock: &ClockHandle,
+    lifetime: Duration,
+) -> Result<Reservation, SigningError> {
+    let address = signer.get_address();
+    let mut shard = lock_shard(address, clock.process_id);
+    let (session, window) = (shard.find_default_session(signer), clock.reserve_window(lifetime)?);
     let session = match session {
         Some(session) if session.can_continue(window.valid_from) => session,
         _ => {
             let session = signer.create_session();
             shard.default_sessions.insert(get_signer_key(signer), Arc::downgrade(&session.0));
-            shard.insert_session(address, session)
+            shard.insert_session(address, session, || clock.read_time())
         }
     };
     session.evict_old_slots(window.valid_from);
-    Some(session.reserve_position(payload, || window))
+    session.reserve_position(payload, || Ok(window))
 }
 
-pub(crate) fn open_session(signer: &TransactionSigner, process_id: u32) -> Session {
-    lock_shard(signer.get_address(), process_id).insert_session(signer.get_address(), signer.create_session())
+pub(crate) fn open_session(signer: &TransactionSigner, clock: &ClockHandle) -> Session {
+    let (address, session) = (signer.get_address(), signer.create_session());
+    lock_shard(address, clock.process_id).insert_session(address, session, || clock.read_time())
 }
 
 /// Returns `None` for version 1, and for a transaction that another process has signed.
@@ -155,7 +118,11 @@ pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignF
     let mut shard = lock_shard(signer, std::process::id());
     let session = match shard.sessions.get(&(signer, position.session_id)) {
         Some(session) => session.clone(),
-        None => shard.insert_session(signer, Session::new(position.session_id, sign_transaction)),
+        None => shard.insert_session(
+            signer,
+            Session::new(position.session_id, sign_transaction),
+            Timestamp::read_system_clock,
+        ),
     };
     let payload = Payload::from_bytes(transaction.get_payload()).ok();
     session.evict_old_slots(Timestamp::read_system_clock());
@@ -164,8 +131,6 @@ pub fn adopt_transaction(transaction: &Transaction, sign_transaction: impl SignF
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use jonquil_exchange::Operation;
     use jonquil_types::{PublicKey, Signature};
 
@@ -179,7 +144,7 @@ mod tests {
         });
         let payload = Payload::from(Operation::Cancel { market: 0, order_id: 1 });
         let transaction = session.sign_payload(&payload, build_default_window(now)).unwrap();
-        (shard.insert_session(signer, session), transaction)
+        (shard.insert_session(signer, session, Timestamp::read_system_clock), transaction)
     }
 
     #[test]

@@ -21,6 +21,7 @@ use jonquil_types::{
 };
 
 use crate::ancestry::{Ancestry, UnlinkedBlock};
+use crate::clock::process::ProcessClock;
 
 /// The lowest height is evicted first.
 const MAX_CACHED_HEADERS: usize = 4096;
@@ -40,6 +41,8 @@ pub struct Verifier {
     headers: RwLock<HeaderMap>,
     /// Whether its owner fetches the evidence after [`VerificationError::Unlinked`].
     requires_links: bool,
+    /// Gets the time of each header, if a client owns this verifier.
+    clock: Option<Arc<ProcessClock>>,
     /// `None` while no epoch is retired. No other lock is taken while it is held.
     pub(crate) ancestry: RwLock<Option<Ancestry>>,
     /// From the block proofs since the last change proof. No other lock is taken while it is held.
@@ -224,6 +227,7 @@ impl Verifier {
             history: RwLock::new(Arc::new(ValidatorHistory::from_committee(trusted))),
             headers: RwLock::default(),
             requires_links: false,
+            clock: None,
             ancestry: RwLock::default(),
             proven: RwLock::default(),
             earlier_history: OnceLock::new(),
@@ -232,7 +236,7 @@ impl Verifier {
     }
 
     pub(crate) fn with_links(self) -> Self {
-        Self { requires_links: true, ..self }
+        Self { requires_links: true, clock: Some(ProcessClock::for_chain(self.chain_id)), ..self }
     }
 
     pub fn get_chain_id(&self) -> ChainId {
@@ -326,6 +330,7 @@ impl Verifier {
             result => result?,
         }
         let CertifiedHeader { header, result, .. } = certified;
+        self.clock.iter().for_each(|clock| clock.record_header(header.time));
         let verified = Arc::new(VerifiedHeader { block_id: header.compute_id(), header, result });
         let mut headers = self.headers.write();
         headers.insert(height, verified.clone());

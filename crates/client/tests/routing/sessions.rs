@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use jonquil_api::ErrorKind::{self, InvalidTransaction, MempoolFull, PredecessorMissing, RateLimited};
 use jonquil_client::routing::{Action, CallId, Event, Fault, Reply, Resolution, RouteId, Router};
-use jonquil_client::session::{RecentOrders, Session};
+use jonquil_client::session::Session;
 use jonquil_client::{ClientConfig, ClientError, SigningError, build_default_window};
 use jonquil_exchange::{Operation, Payload, Side, TimeInForce};
 use jonquil_types::{Height, PublicKey, Signature, Timestamp, Transaction, TransactionId, ValidityWindow};
@@ -506,21 +506,6 @@ fn cancel_takes_the_unanswered_backlog_of_another_route_along_without_a_delay() 
 }
 
 #[test]
-fn order_stays_ahead_when_the_clock_steps_forward_and_back_again() {
-    let mut orders = RecentOrders::default();
-    let counts = [(build_order(0, 1), 7000), (PAYMENT, 100), (PAYMENT, 7200), (CANCEL, 300)].map(
-        |(operation, time)| {
-            let now = build_now(time).wall;
-            orders
-                .record_operation(0, build_default_window(now).valid_from, &operation, &[], now)
-                .list_cancels(None)
-                .len()
-        },
-    );
-    assert_eq!(counts, [0, 0, 0, 1]);
-}
-
-#[test]
 fn stored_bytes_get_no_skip_and_wait_for_their_predecessor_until_their_window_ends() {
     let mut fixture = Fixture::new(&[0]);
     (0..2).for_each(|_| _ = fixture.sign_operation(PAYMENT, fixture.build_window(0)));
@@ -610,6 +595,18 @@ fn discarded_transaction_ends_a_default_session_after_1_s_only_if_none_was_submi
 }
 
 #[test]
+fn default_session_outlasts_a_discarded_transaction_while_an_earlier_payment_can_execute() {
+    let mut fixture = Fixture::with_pending_payment();
+    let window = fixture.build_window(0);
+    fixture.sign_operation(
+        PAYMENT,
+        ValidityWindow { expires_at: window.valid_from + Duration::from_secs(6), ..window },
+    );
+    let times = [20_000, 30_000].map(|lead| fixture.build_window(lead).valid_from);
+    assert_eq!(times.map(|time| fixture.session.can_continue(time)), [true, false]);
+}
+
+#[test]
 fn many_sessions_learn_together_that_their_first_transactions_are_unpaid() {
     let mut fixture = Fixture::new(&[0]);
     for session_id in 0..200 {
@@ -656,44 +653,6 @@ fn schedule_names_only_overlapping_windows_and_refuses_an_earlier_one() {
     assert!(matches!(sign_payment(empty_window), Err(SigningError::Transaction(_))));
     fixture.sign_operation(PAYMENT, fixture.build_window(61_000));
     assert_eq!([1, 2, 3].map(|index| fixture.get_predecessor(index)), [Some(0), None, Some(2)]);
-}
-
-#[test]
-fn cancel_after_a_clock_correction_is_prompt_and_repeated_behind_the_post_dated_orders() {
-    let (mut fixture, mut orders) = (Fixture::new(&[0]), RecentOrders::default());
-    for (market, order_id) in [(0, 1), (1, 2), (0, 3)] {
-        let (order, window) = (build_order(market, order_id), fixture.build_window(40_000));
-        assert!(
-            orders
-                .record_operation(0, window.valid_from, &order, &[], build_now(fixture.time + 40_000).wall)
-                .is_empty()
-        );
-        fixture.submit_in_window(order, window);
-        fixture.accept_call();
-    }
-    let (valid_from, now) = (fixture.build_window(0).valid_from, build_now(fixture.time).wall);
-    assert!(!fixture.session.can_continue(valid_from));
-    fixture.session = create_session(SIGNER, 1);
-    assert_eq!(orders.list_ahead_orders(0, valid_from, now).len(), 3);
-    let cancel = Operation::CancelAll { market: Some(0), from_order_id: 0 };
-    assert_eq!((fixture.submit_operation(cancel.clone()).as_str(), fixture.get_predecessor(3)), ("3", None));
-    fixture.accept_call();
-
-    assert!(orders.record_operation(1, valid_from, &cancel, &[], now).is_empty());
-    let [jonquil_client::session::TrailingCancel { operation, window, .. }] =
-        orders.record_operation(0, valid_from, &cancel, &[], now).list_cancels(None).try_into().unwrap();
-    assert_eq!(operation.get_items(), [1, 3].map(|order_id| Operation::Cancel { market: 0, order_id }));
-    assert!(window.valid_from > fixture.transactions[2].get_window().valid_from);
-    let transaction = create_session(SIGNER, 2).sign_payload(&operation.into(), window).unwrap();
-    let id = transaction.get_id();
-    assert_eq!(
-        fixture.handle_event(Event::TrailingCancelSubmitted { route: fixture.route, transaction }),
-        "4"
-    );
-    assert_eq!(fixture.refuse_call(&[MempoolFull]) + &fixture.advance_time(200), "4");
-    assert!(fixture.router.is_unaccepted(id));
-    fixture.accept_call();
-    assert!(!fixture.router.is_unaccepted(id));
 }
 
 #[test]

@@ -44,8 +44,10 @@ fn list_blocks() -> Vec<(&'static str, Vec<Submission>, Vec<Setting>)> {
         Setting::StepFee(2),
     ];
     let quotes = Vec::from_iter((10..30).map(|order_id| build_order(order_id, "buy", 990, 100, "post_only")));
-    let replacement = json!({"op": "replace", "market": 0, "orderId": "1", "newOrderId": "2", "price": "1240",
-        "quantity": "500", "postOnly": false});
+    let build_replacement = |new_order_id: &str| {
+        json!({"op": "replace", "market": 0, "orderId": "1", "newOrderId": new_order_id, "price": "1240",
+            "quantity": "500", "postOnly": false})
+    };
     vec![
         ("listing", vec![], [&listing[..], &build_rules(-1000, MarketStatus::Active)].concat()),
         (
@@ -80,7 +82,8 @@ fn list_blocks() -> Vec<(&'static str, Vec<Submission>, Vec<Setting>)> {
                 as_maker(build_order(1, "sell", 1230, 9000, "gtc")),
                 as_taker(build_order(1, "buy", 1230, 9100, "fok")),
                 as_taker(build_order(1, "buy", 1240, 4500, "fok")),
-                as_maker(replacement),
+                as_maker(build_replacement("2")),
+                as_maker(build_replacement("1")),
             ],
             build_rules(1000, MarketStatus::PostOnly),
         ),
@@ -129,7 +132,7 @@ fn execution_vectors_are_current() {
         let signed = submissions.iter().zip(&mut nonces).map(|(it, nonce)| sign_submission(it, nonce));
         let change = (!settings.is_empty())
             .then(|| ParameterChange { block_interval_us: None, settings: encode_settings(&settings) });
-        fixture = fixture.commit_change(signed.collect(), change.clone(), RulesVersion::V6);
+        fixture = fixture.commit_change(signed.collect(), change.clone(), RulesVersion::V7);
         let Fixture { block, output, state, .. } = &fixture;
         let describe_transaction = |(index, transaction): (usize, &Transaction)| {
             json!({"payload": submissions[index].1, "transaction": Base64::from_bytes(transaction.as_bytes()),

@@ -4,10 +4,10 @@
 
 mod block_proofs;
 mod changes;
+mod contents;
 mod execution;
 mod history;
 mod proofs;
-mod renamings;
 mod signing;
 
 use std::path::Path;

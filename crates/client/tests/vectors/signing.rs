@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jonquil_api::Base64;
-use jonquil_client::TransactionSigner;
 use jonquil_exchange::{Payload, check_payload};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{
@@ -22,7 +21,7 @@ fn list_payloads() -> Vec<(&'static str, Value)> {
     let (account, key) = (get_address(2), get_address(3));
     let place = json!({"op": "place", "market": 1, "orderId": "7", "side": "sell", "price": "10050",
         "quantity": "3", "timeInForce": "post_only"});
-    let replace = json!({"op": "replace", "market": 1, "orderId": "7", "newOrderId": "8", "price": "10051",
+    let replace = json!({"op": "replace", "market": 1, "orderId": "7", "newOrderId": "7", "price": "10051",
         "quantity": "4", "postOnly": true});
     let cancel = json!({"op": "cancel", "market": 258, "orderId": "8"});
     let cancel_all = json!({"op": "cancel_all", "market": null, "fromOrderId": "0"});
@@ -85,9 +84,9 @@ fn list_payloads() -> Vec<(&'static str, Value)> {
 fn build_signing_case((index, (name, payload)): (usize, (&str, Value))) -> Value {
     let (chain_id, nonce) = (GENESIS.compute_chain_id(), u64::MAX - index as u64);
     let window = ValidityWindow { valid_from: START_TIME, expires_at: START_TIME + Duration::from_secs(30) };
-    let signer = TransactionSigner::new(derive_account_key(0, SIGNER_INDEX), chain_id);
+    let key = derive_account_key(0, SIGNER_INDEX);
     let decoded: Payload = serde_json::from_value(payload.clone()).unwrap();
-    let transaction = signer.sign_payload(&decoded, nonce, window).unwrap();
+    let transaction = Transaction::sign_payload(&key, chain_id, nonce, window, &decoded.to_bytes()).unwrap();
     let (message, _) = transaction.as_bytes().split_last_chunk::<64>().unwrap();
     json!({
         "name": name, "nonce": nonce.to_string(), "validFrom": window.valid_from, "expiresAt": window.expires_at,

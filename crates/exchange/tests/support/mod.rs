@@ -123,6 +123,11 @@ impl Chain {
         Self { state, rules_version, time, settings: None, block_id: BlockId::default(), last_output: None }
     }
 
+    /// Selects the last rules under which a replacement can change the order ID.
+    pub fn with_renamings(self) -> Self {
+        Self { rules_version: RulesVersion::V6, ..self }
+    }
+
     /// Applies `settings` to the genesis state.
     pub fn with_settings(self, settings: &[Setting]) -> Self {
         Self { state: apply_genesis_settings(self.state, settings).unwrap(), ..self }

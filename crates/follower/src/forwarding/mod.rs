@@ -406,7 +406,11 @@ impl Forwarder {
         let transaction = &item.transaction;
         let mut result =
             result.map_err(|refusal| self.unconfirmed.known_nonces.verify_refusal(transaction, refusal));
-        if result == Err(AdmissionError::NotYetValid.into()) && transaction.get_window().valid_from <= now {
+        let is_early = matches!(
+            result,
+            Err(Refusal::Refused(AdmissionError::NotYetValid | AdmissionError::PostDatedOrder))
+        );
+        if is_early && transaction.get_window().valid_from <= now {
             result = Err(Refusal::NodeBehind);
         }
         for sender in self.open_deliveries.remove(&item.get_key()).into_iter().flat_map(|it| it.duplicates) {

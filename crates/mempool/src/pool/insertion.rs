@@ -144,6 +144,9 @@ impl Mempool {
             quota.check_usage(Usage { transaction_weight, account_weight, origin, is_local })
         };
         if lead > POST_DATING_MARGIN {
+            if is_local && !(self.post_dating_function)(transaction.get_payload()) {
+                return Err(AdmissionError::PostDatedOrder);
+            }
             if self.post_dated_quota.is_reserved_for_others(origin) {
                 return Err(AdmissionError::MempoolFull);
             }

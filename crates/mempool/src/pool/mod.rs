@@ -148,6 +148,10 @@ pub enum AdmissionError {
     NonceUnverified,
     #[error("a skip is accepted only directly before an accepted transaction whose after is its valid_from")]
     SkipWithoutSuccessor,
+    #[error(
+        "valid_from is in the future, but an order or a schedule-cancel cannot be post-dated; check the signer's clock"
+    )]
+    PostDatedOrder,
 }
 
 /// What a transaction takes of the two resources that limit admission.
@@ -164,6 +168,7 @@ pub struct Mempool {
     classify: fn(&[u8]) -> Priority,
     cost_function: fn(&[u8]) -> u32,
     removal_function: fn(&[u8]) -> bool,
+    post_dating_function: fn(&[u8]) -> bool,
     unpaid_function: fn(&[u8]) -> bool,
     uniform_cost: Option<u32>,
     seed: u64,
@@ -216,6 +221,7 @@ impl Mempool {
             classify,
             cost_function: |_| 1,
             removal_function: |_| false,
+            post_dating_function: |_| true,
             unpaid_function: |_| false,
             uniform_cost: None,
             seed,
@@ -258,6 +264,11 @@ impl Mempool {
     /// `removal_function` takes the payload. Without it no transaction is a removal.
     pub fn with_removal_function(self, removal_function: fn(&[u8]) -> bool) -> Self {
         Self { removal_function, ..self }
+    }
+
+    /// `post_dating_function` takes the payload. Without it every submission may be post-dated.
+    pub fn with_post_dating_function(self, post_dating_function: fn(&[u8]) -> bool) -> Self {
+        Self { post_dating_function, ..self }
     }
 
     /// `unpaid_function` takes a receipt. Without it every transaction has paid.

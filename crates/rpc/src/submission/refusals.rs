@@ -48,7 +48,7 @@ impl RefusalMeaning for Refusal {
             Refusal::ChainStalled | Refusal::ChainHalted => ErrorKind::ChainStalled,
             Refusal::NodeBehind => ErrorKind::NodeBehind,
             Refusal::Refused(error) => match error {
-                Expired | NotYetValid | NonceUsed | NonceConflict | InsufficientFee
+                Expired | NotYetValid | PostDatedOrder | NonceUsed | NonceConflict | InsufficientFee
                 | SkipWithoutSuccessor => ErrorKind::InvalidTransaction,
                 MempoolFull => ErrorKind::MempoolFull,
                 AccountLimit => ErrorKind::RateLimited,

@@ -24,14 +24,14 @@ fn sign_batches(
     valid_from: Timestamp,
     batch_count: u64,
 ) -> Vec<Transaction> {
-    let (signer, time_in_force) = (chain.build_signer(account), TimeInForce::Gtc);
+    let (key, time_in_force) = (jonquil_types::testing::derive_account_key(0, account), TimeInForce::Gtc);
     let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(1) };
     let build_order =
         |order_id| Operation::Place { market: 0, order_id, side, price: 1, quantity: 1, time_in_force };
     let sign_batch = |index| {
         let items = (100 * index..100 * (index + 1)).map(build_order).collect();
-        signer
-            .sign_payload(&Operation::Batch { mode: BatchMode::PerItem, items }.into(), index, window)
+        let payload = jonquil_exchange::Payload::from(Operation::Batch { mode: BatchMode::PerItem, items });
+        Transaction::sign_payload(&key, chain.genesis.compute_chain_id(), index, window, &payload.to_bytes())
             .unwrap()
     };
     (0..batch_count).map(sign_batch).collect()

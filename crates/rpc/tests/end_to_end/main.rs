@@ -40,6 +40,7 @@ mod rate_limits;
 mod read_overload;
 mod retired_sets;
 mod send_and_wait;
+mod signing_clock;
 mod slow_streams;
 mod streams;
 mod submissions;

@@ -221,8 +221,11 @@ impl Chain {
         })
     }
 
+    /// Its signings wait for no node, which would need the blocked thread of the test to answer.
     pub fn build_signer(&self, account: u64) -> TransactionSigner {
-        TransactionSigner::new(derive_account_key(0, account), self.genesis.compute_chain_id())
+        let signer = TransactionSigner::new(derive_account_key(0, account), self.genesis.compute_chain_id());
+        signer.record_block_time(Timestamp::read_system_clock());
+        signer
     }
 
     pub fn sign_transfer(&self, amount: u64) -> Transaction {

@@ -1,12 +1,12 @@
 //! The open orders of an account with several pages of them.
 
-use jonquil_exchange::{Operation, Side};
+use jonquil_exchange::{BatchMode, Operation, Side};
 use jonquil_rpc::Backend;
 use serde_json::json;
 
 use crate::mock_chain::*;
 use crate::proxy::{RawConnection, start_proxy};
-use crate::streams::sign_order;
+use crate::streams::{build_order, sign_order};
 
 #[tokio::test]
 async fn list_is_of_one_height_although_each_answer_is_followed_by_a_replacement() {
@@ -17,15 +17,11 @@ async fn list_is_of_one_height_although_each_answer_is_followed_by_a_replacement
     let last_height = parking_lot::Mutex::new(1);
     let replace_oldest_order = move |_: &mut serde_json::Value| {
         let mut height = last_height.lock();
-        let (order_id, new_order_id) = (*height, *height + ORDER_COUNT);
-        let operation = Operation::Replace {
-            market: 0,
-            order_id,
-            new_order_id,
-            price: 100,
-            quantity: 1,
-            post_only: true,
-        };
+        let items = vec![
+            Operation::Cancel { market: 0, order_id: *height },
+            build_order(*height + ORDER_COUNT, Side::Sell, 100),
+        ];
+        let operation = Operation::Batch { mode: BatchMode::AllOrNothing, items };
         *height = shared_chain
             .commit_block(vec![shared_chain.build_signer(0).sign_operation(operation, &[]).unwrap()])
             .0;

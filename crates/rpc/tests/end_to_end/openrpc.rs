@@ -43,14 +43,7 @@ fn list_operations() -> Vec<Operation> {
     let build_batch = |mode| Operation::Batch { mode, items: vec![cancel.clone()] };
     vec![
         build_order(1, Side::Buy, 100),
-        Operation::Replace {
-            market: 0,
-            order_id: 1,
-            new_order_id: 2,
-            price: 90,
-            quantity: 1,
-            post_only: false,
-        },
+        Operation::build_replacement(0, 1, 90, 1),
         build_batch(BatchMode::PerItem),
         build_batch(BatchMode::AllOrNothing),
         Operation::CancelAll { market: None, from_order_id: 0 },
@@ -82,9 +75,11 @@ impl Fixture {
             order_id: 77,
             signed_before: Default::default(),
         };
-        let cancel = Operation::Cancel { market: 0, order_id: 78 };
-        transactions
-            .push(chain.build_signer(0).with_former_ids(vec![former]).sign_operation(cancel, &[]).unwrap());
+        let mut payload =
+            jonquil_exchange::Payload::from(Operation::Cancel { market: 0, order_id: 78 }).to_bytes();
+        jonquil_exchange::append_former_ids(&mut payload, &[former]);
+        let (chain_id, now) = (chain.genesis.compute_chain_id(), Timestamp::read_system_clock());
+        transactions.push(jonquil_types::testing::sign_transaction(chain_id, 0, 0, now, &payload));
         let grant = Operation::GrantAllowance { account: get_address(0), limit: 1 };
         transactions.push(chain.build_signer(1).sign_operation(grant, &[]).unwrap());
         transactions.push(

@@ -73,7 +73,10 @@ async fn transaction_that_another_client_has_confirmed_is_not_refused() {
         Behavior { phase: NodePhase::Stalled, is_partitioned: true, ..Default::default() };
     chain.start_producing(Duration::from_millis(20));
     let [primary, backup] = [&stalled, &current].map(|node| chain.build_client(&[node.get_endpoint()]));
-    let (signer, window) = (chain.build_signer(0), jonquil_client::reserve_window());
+    let (signer, window) = (
+        chain.build_signer(0),
+        jonquil_client::build_default_window(jonquil_types::Timestamp::read_system_clock()),
+    );
     let version_1_payment = signer.sign_in_window(build_transfer(1), b"", window).unwrap();
     for payment in [version_1_payment, chain.sign_transfer(1)] {
         let primary_outcome = primary.submit_transaction(payment.clone());

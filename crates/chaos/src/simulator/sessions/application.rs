@@ -1,7 +1,6 @@
 //! A program with one account that pays invoices and trades. It restarts, presigns, post-dates and has its clock
 //! changed. Its balance stays near zero, so that transactions become unpaid in mid-session.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jonquil_client::{ClientError, ErrorKind};
@@ -16,7 +15,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Context;
 use super::endpoint::Endpoint;
-use super::history::{ORDER_ID_STRIDE, Outcome};
+use super::history::Outcome;
+use super::orders::list_open_order_ids;
 use super::process::{Process, ProcessConfig};
 use crate::simulator::Defect;
 use crate::simulator::scheduler::choose_item;
@@ -25,9 +25,10 @@ use crate::simulator::violation::{Checked, require};
 /// The accounts of the other clients have the seed 0.
 const KEY_SEED: u64 = 1;
 const LIFETIMES_MS: [u64; 4] = [600, 2000, 8000, 8000];
-/// The last exceeds the 5 s by which a window starts early, and so post-dates transactions.
-const CLOCK_OFFSETS_MS: [i64; 6] = [0, 0, 0, -1500, 3000, 7000];
-/// No other client sells at this price, so only a cancel removes an order.
+/// The last three exceed the 5 s by which a window starts early.
+const CLOCK_OFFSETS_MS: [i64; 9] = [0, 0, 0, 0, -1500, 3000, 7000, -7000, 600_000];
+const DEADLINE_DELAYS_MS: [Option<u64>; 4] = [None, Some(300), Some(1500), Some(4000)];
+/// No other client sells at this price, so only a cancel or a deadline removes an order.
 const ORDER_PRICE: u64 = 1;
 const FINAL_LIFETIME: Duration = Duration::from_secs(25);
 /// Only a Byzantine or an unavailable node may refuse a prepaid final cancel. None may make it expire.
@@ -38,18 +39,13 @@ const FINAL_RETRY_DELAY: Duration = Duration::from_secs(2);
 pub(super) struct Application {
     pub process: Process,
     address: Address,
-    clock_offset_ms: i64,
     /// The last number of an invoice or an order.
     last_number: u64,
     open_order_ids: Vec<OrderId>,
-    /// The replacements with a new ID since the last restart, each with the old ID, and with whether the order has a later
-    /// `valid_from`. The chain then stores no alias.
-    renamings: Vec<(Transaction, OrderId, bool)>,
-    /// The highest `valid_from` with which each order was placed or replaced, and the same as of the last restart.
-    order_times: BTreeMap<OrderId, Timestamp>,
-    inherited_order_times: BTreeMap<OrderId, Timestamp>,
-    /// The highest `valid_from` of a renaming of each order before the last restart.
-    inherited_renaming_times: BTreeMap<OrderId, Timestamp>,
+    /// The IDs of cancelled orders, for reuse.
+    free_order_ids: Vec<OrderId>,
+    /// The latest deadline that was signed.
+    max_deadline: Timestamp,
     /// To be submitted later, each with whether it was submitted before.
     stored: Vec<(Transaction, bool)>,
     next_funding_at: MonotonicTime,
@@ -121,13 +117,10 @@ impl Application {
                 route_orders,
                 defect,
             }),
-            clock_offset_ms: 0,
             last_number: 0,
             open_order_ids: Vec::new(),
-            renamings: Vec::new(),
-            inherited_renaming_times: BTreeMap::new(),
-            order_times: BTreeMap::new(),
-            inherited_order_times: BTreeMap::new(),
+            free_order_ids: Vec::new(),
+            max_deadline: Timestamp(0),
             stored: Vec::new(),
             next_funding_at: MonotonicTime(0),
             final_cancel: FinalCancel::NotSubmitted,
@@ -174,54 +167,57 @@ impl Application {
         context: &mut Context<'_>,
     ) -> Checked {
         if context.draw_event(Duration::from_secs(2)) {
-            self.clock_offset_ms = choose_item(context.rng, &CLOCK_OFFSETS_MS);
+            self.process.clock_offset_ms = choose_item(context.rng, &CLOCK_OFFSETS_MS);
+        } else if !context.has_faults {
+            self.process.clock_offset_ms = 0;
         }
-        let offset_micros = if context.has_faults { self.clock_offset_ms * 1000 } else { 0 };
-        self.process.library.wall = Timestamp(context.wall.0.saturating_add_signed(offset_micros));
+        self.process.read_clocks(context);
         for (transaction, outcome) in self.process.run_step(endpoints, context)? {
             self.handle_outcome(transaction, outcome, context)?;
         }
         if context.draw_event(Duration::from_secs(6)) {
             context.write_trace(format_args!("the application of {} restarts", self.address));
-            for (renaming, order_id, is_ahead) in self.renamings.drain(..) {
-                let time = self.inherited_renaming_times.entry(order_id / ORDER_ID_STRIDE).or_default();
-                *time = renaming.get_window().valid_from.max(*time);
-                context.history.record_lost_renaming(
-                    self.address,
-                    order_id,
-                    (!is_ahead).then(|| renaming.get_id()),
-                );
-            }
-            self.inherited_order_times = self.order_times.clone();
             self.process.restart_process(context);
-        }
-        if context.draw_event(Duration::from_secs(3)) {
-            let (payment, lifetime) = (self.build_payment(), draw_lifetime(context));
-            self.stored.push((self.process.sign_payload(&payment, lifetime, context), false));
         }
         if let Some((transaction, is_repeated)) =
             self.stored.pop_if(|_| context.draw_event(Duration::from_millis(700)))
         {
             self.process.submit_transaction(transaction, is_repeated, context);
         }
-        if context.draw_event(Duration::from_secs(6)) {
+        if self.draw_signing(context, Duration::from_secs(3)) {
+            let (payment, lifetime) = (self.build_payment(), draw_lifetime(context));
+            let transaction = self.process.sign_payload(&payment, lifetime, context);
+            self.process.record_signing(&transaction, false, context)?;
+            self.stored.push((transaction, false));
+        }
+        if self.draw_signing(context, Duration::from_secs(2)) {
+            self.store_delayed_operation(context)?;
+        }
+        if self.draw_signing(context, Duration::from_secs(6)) {
             self.submit_schedule(context);
         }
-        if context.draw_event(Duration::from_secs(12)) {
+        if self.draw_signing(context, Duration::from_secs(12)) {
             self.submit_late_successor(context);
         }
-        if context.draw_event(Duration::from_millis(400)) {
+        if self.draw_signing(context, Duration::from_millis(400)) {
             (0..context.rng.random_range(1..=4)).try_for_each(|_| self.submit_operation(context))?;
         }
         if has_recovered
             && self.next_attempt_at <= context.now
+            && self.max_deadline < context.checker.get_block_time()
             && self.final_cancel == FinalCancel::NotSubmitted
             && self.process.iter_unresolved().next().is_none()
             && self.is_funded(context)
+            && self.process.verify_clock(context)
         {
-            self.submit_final_cancel(context);
+            self.submit_final_cancel(context)?;
         }
         Ok(())
+    }
+
+    /// Returns true about once per `mean_interval`, unless the clock is unverified.
+    fn draw_signing(&mut self, context: &mut Context<'_>, mean_interval: Duration) -> bool {
+        context.draw_event(mean_interval) && self.process.verify_clock(context)
     }
 
     fn handle_outcome(
@@ -236,7 +232,8 @@ impl Application {
         {
             let is_confirmed = matches!(outcome, Outcome::Confirmed(_));
             // Only the order prepays the cancel. A transaction of another session may have spent its funds.
-            let is_prepaid = context.list_open_order_ids(self.address).contains(order_id);
+            let is_prepaid =
+                list_open_order_ids(context.checker.get_state(), self.address).contains(order_id);
             let is_excused = !is_prepaid
                 || error.as_ref().is_some_and(|error| {
                     is_unavailability(error) || context.history.has_byzantine_receiver(transaction.get_id())
@@ -259,10 +256,11 @@ impl Application {
             self.stored.push((transaction, true));
         } else if outcome == Outcome::Expired
             && context.has_faults
+            && self.process.verify_clock(context)
             && let Some(payment @ Payload { operation: Operation::Transfer { .. }, .. }) =
                 decode_payload(&transaction)
         {
-            self.submit_payload(&payment, draw_lifetime(context), context);
+            self.submit_payload(&payment, draw_lifetime(context), context)?;
         }
         Ok(())
     }
@@ -276,7 +274,7 @@ impl Application {
 
     fn create_order_id(&mut self) -> OrderId {
         self.last_number += 1;
-        self.last_number * ORDER_ID_STRIDE
+        self.last_number
     }
 
     fn submit_payload(
@@ -284,87 +282,62 @@ impl Application {
         payload: &Payload,
         lifetime: Duration,
         context: &mut Context<'_>,
-    ) -> Transaction {
+    ) -> Checked<Transaction> {
         let transaction = self.process.sign_payload(payload, lifetime, context);
-        if let Operation::Place { order_id, .. } | Operation::Replace { order_id, .. } = payload.operation {
-            let (key, valid_from) = (order_id / ORDER_ID_STRIDE, transaction.get_window().valid_from);
-            let time = self.order_times.entry(key).or_default();
-            *time = valid_from.max(*time);
-            if matches!(payload.operation, Operation::Replace { new_order_id, .. } if new_order_id != order_id)
-            {
-                self.renamings.push((transaction.clone(), order_id, *time > valid_from));
-                // This process does not know that the previous one has signed the order ahead.
-                if self.inherited_order_times.get(&key) >= Some(&valid_from) {
-                    context.history.record_lost_renaming(self.address, order_id, None);
-                }
-            }
-        }
+        self.process.record_signing(&transaction, true, context)?;
         context.history.require_retention(&transaction);
         self.process.submit_transaction(transaction.clone(), false, context);
-        transaction
+        Ok(transaction)
+    }
+
+    fn draw_quantity(&self, context: &mut Context<'_>) -> u64 {
+        let (balance, fee) = self.read_funds(context);
+        choose_item(context.rng, &[fee + 1, 2 * fee + 1, balance.saturating_sub(fee).max(1)])
+    }
+
+    fn draw_schedule_cancel(&mut self, context: &mut Context<'_>) -> Payload {
+        let delay = choose_item(context.rng, &DEADLINE_DELAYS_MS).map(Duration::from_millis);
+        let deadline = delay.map(|delay| self.process.library.wall + delay);
+        self.max_deadline = self.max_deadline.max(deadline.unwrap_or_default());
+        Operation::ScheduleCancel { deadline }.into()
     }
 
     fn submit_operation(&mut self, context: &mut Context<'_>) -> Checked {
-        let (balance, fee) = self.read_funds(context);
-        let quantity = choose_item(context.rng, &[fee + 1, 2 * fee + 1, balance.saturating_sub(fee).max(1)]);
+        let quantity = self.draw_quantity(context);
         self.open_order_ids.shuffle(context.rng);
-        let payload = match (context.rng.random_range(0..8), self.open_order_ids.last_mut()) {
-            (0..2, Some(order_id)) => {
-                let is_renaming = context.rng.random_ratio(1, 3);
-                let new_order_id =
-                    *order_id + u64::from(is_renaming || context.defect == Some(Defect::RenamedOrders));
-                let order_id = std::mem::replace(order_id, new_order_id);
-                Operation::Replace {
-                    market: 0,
-                    order_id,
-                    new_order_id,
-                    price: ORDER_PRICE,
-                    quantity,
-                    post_only: false,
-                }
-                .into()
+        let payload = match (context.rng.random_range(0..10), self.open_order_ids.last().copied()) {
+            (0..2, Some(order_id)) => Operation::build_replacement(0, order_id, ORDER_PRICE, quantity).into(),
+            (2..4, Some(order_id)) => {
+                self.free_order_ids.extend(self.open_order_ids.pop());
+                build_cancel(order_id)
             }
-            (2..4, Some(&mut order_id)) => {
-                self.open_order_ids.pop();
-                return self.submit_cancel(order_id, context);
-            }
-            (..6, _) => {
-                let order_id = self.create_order_id();
+            // The first place may have failed, or a deadline may have ended it.
+            (4, Some(order_id)) => build_order(order_id, quantity),
+            (..7, _) => {
+                let free_id = self.free_order_ids.pop_if(|_| context.rng.random());
+                let order_id = free_id.unwrap_or_else(|| self.create_order_id());
                 self.open_order_ids.push(order_id);
                 build_order(order_id, quantity)
             }
+            (7, _) => self.draw_schedule_cancel(context),
             _ => self.build_payment(),
         };
-        self.submit_payload(&payload, draw_lifetime(context), context);
-        Ok(())
+        self.submit_payload(&payload, draw_lifetime(context), context).map(drop)
     }
 
-    /// If the order is pending with a later `valid_from`, the library must add a cancel that follows it.
-    fn submit_cancel(&mut self, order_id: OrderId, context: &mut Context<'_>) -> Checked {
-        let cancel = self.submit_payload(&build_cancel(order_id), draw_lifetime(context), context);
-        // No alias applies before its renaming, and this process does not know that the clock has stepped back.
-        if self.inherited_renaming_times.get(&(order_id / ORDER_ID_STRIDE))
-            > Some(&cancel.get_window().valid_from)
-        {
-            context.history.record_lost_renaming(self.address, order_id, None);
-        }
-        let is_later_order = |it: &&Transaction| {
-            matches!(decode_payload(it), Some(Payload { operation: Operation::Place { order_id: id, .. }, .. }) if id == order_id)
-                && it.get_window().valid_from > cancel.get_window().valid_from
-                && self.process.has_session(it)
-                && !context.checker.is_superseded(it)
+    /// Signs a replacement or a schedule-cancel in a session of its own, which later operations can overtake.
+    fn store_delayed_operation(&mut self, context: &mut Context<'_>) -> Checked {
+        let payload = match self.open_order_ids.last().filter(|_| context.rng.random_ratio(2, 3)) {
+            Some(&order_id) => {
+                Operation::build_replacement(0, order_id, ORDER_PRICE, self.draw_quantity(context)).into()
+            }
+            None => self.draw_schedule_cancel(context),
         };
-        let Some(order) = self.process.iter_unresolved().find(is_later_order) else { return Ok(()) };
-        let follows_order = |it: &Transaction| {
-            it.get_window().valid_from > order.get_window().valid_from
-                && decode_payload(it).is_some_and(|payload| {
-                    payload.operation.get_items().contains(&build_cancel(order_id).operation)
-                })
-        };
-        let has_cancel =
-            self.process.trailing_cancels.get(&cancel.get_id()).into_iter().flatten().any(follows_order);
-        require!(has_cancel, OrderOpenAfterCancel, "no cancel follows the post-dated {order:?}");
-        context.count_effect("trailing cancels");
+        let window = self.process.reserve_window(draw_lifetime(context), context);
+        let transaction = self.process.open_session(context).sign_payload(&payload, window);
+        let transaction = transaction.expect("the session is new");
+        self.process.record_signing(&transaction, false, context)?;
+        self.stored.push((transaction, false));
         Ok(())
     }
 
@@ -398,15 +371,16 @@ impl Application {
         }
     }
 
-    fn submit_final_cancel(&mut self, context: &mut Context<'_>) {
+    fn submit_final_cancel(&mut self, context: &mut Context<'_>) -> Checked {
         let ((balance, fee), order_id) = (self.read_funds(context), self.create_order_id());
         let (unpaid, unsubmitted) = (self.build_payment(), self.build_payment());
-        self.submit_payload(&build_order(order_id, balance - fee), FINAL_LIFETIME, context);
-        self.submit_payload(&unpaid, FINAL_LIFETIME, context);
+        self.submit_payload(&build_order(order_id, balance - fee), FINAL_LIFETIME, context)?;
+        self.submit_payload(&unpaid, FINAL_LIFETIME, context)?;
         self.process.sign_payload(&unsubmitted, FINAL_LIFETIME, context);
-        let cancel = self.submit_payload(&build_cancel(order_id), FINAL_LIFETIME, context);
+        let cancel = self.submit_payload(&build_cancel(order_id), FINAL_LIFETIME, context)?;
         self.final_cancel = FinalCancel::Submitted { order_id, cancel };
         self.final_attempt_count += 1;
+        Ok(())
     }
 }
 

@@ -113,7 +113,8 @@ pub(in crate::simulator) fn weaken_replay_set(
         simulation.options.seed,
     )
     .with_cost_function(Exchange::compute_cost)
-    .with_removal_function(Exchange::is_removal);
+    .with_removal_function(Exchange::is_removal)
+    .with_post_dating_function(Exchange::can_be_post_dated);
     mempool
         .restore_nonces(&Vec::from_iter(latest.iter().map(|(key, it)| (*key, it.get_replay_expiry()))), time);
     mempool.commit_block(&tip.block);

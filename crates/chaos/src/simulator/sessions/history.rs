@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jonquil_exchange::{FailureReason, OpenOrdersQuery, Operation, OrderId, Payload, Query, Receipt};
+use jonquil_exchange::{Operation, Payload, Receipt};
 use jonquil_types::{Address, Height, NonceKey, Timestamp, Transaction, TransactionId};
 
+use super::orders::OrderHistory;
 use super::{Context, is_removal};
 use crate::simulator::violation::{Checked, require};
-
-/// The IDs that an order can get by replacements have one quotient by this number.
-pub(super) const ORDER_ID_STRIDE: u64 = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
@@ -32,13 +30,7 @@ pub(super) struct History {
     /// The executed transactions without a predecessor whose windows are open. Only the floor excludes their replay.
     pub replayable: Vec<Transaction>,
     paid_invoices: BTreeSet<(Address, Vec<u8>)>,
-    /// The `valid_from` of each executed placement.
-    placements: BTreeMap<(Address, OrderId), Timestamp>,
-    /// The highest `valid_from` of an executed cancel of each order.
-    cancels: BTreeMap<(Address, OrderId), Timestamp>,
-    /// A restart has lost an old ID of these orders, so they may stay open while a renaming is in no block. With `None`, no
-    /// execution helps.
-    forgotten_orders: BTreeMap<(Address, OrderId), Vec<Option<TransactionId>>>,
+    pub orders: OrderHistory,
 }
 
 pub(super) fn get_position(transaction: &Transaction) -> (NonceKey, Timestamp) {
@@ -52,15 +44,6 @@ impl History {
 
     pub fn has_byzantine_receiver(&self, id: TransactionId) -> bool {
         self.byzantine_receipts.contains(&id)
-    }
-
-    pub fn record_lost_renaming(
-        &mut self,
-        address: Address,
-        order_id: OrderId,
-        renaming_id: Option<TransactionId>,
-    ) {
-        self.forgotten_orders.entry((address, order_id / ORDER_ID_STRIDE)).or_default().push(renaming_id);
     }
 
     /// A refusal covers only the submissions before it.
@@ -109,8 +92,7 @@ impl History {
     }
 
     fn check_inclusion(&mut self, transaction: &Transaction, receipt: &Receipt, time: Timestamp) -> Checked {
-        let (signer, position @ (session, valid_from)) =
-            (transaction.get_signer(), get_position(transaction));
+        let position @ (session, _) = get_position(transaction);
         self.check_execution(transaction.get_id())?;
         self.replayable.retain(|it| time < it.get_window().expires_at);
         self.replayable.extend(transaction.get_after().is_none().then(|| transaction.clone()));
@@ -118,31 +100,14 @@ impl History {
             let is_allowed = passed == *transaction || passed.get_window().expires_at <= time;
             require!(is_allowed, SupersededWithoutConsent, "{transaction:?} supersedes {passed:?}");
         }
-        let Ok(Payload { operation, memo, .. }) = Payload::from_bytes(transaction.get_payload()) else {
-            return Ok(());
-        };
-        for item in operation.get_items() {
-            match (item, receipt.get_failure_reason()) {
-                (Operation::Transfer { .. }, None) => {
-                    require!(
-                        self.paid_invoices.insert((signer, memo.clone())),
-                        DoublePayment,
-                        "{transaction:?} repeats a payment"
-                    );
-                }
-                (Operation::Place { order_id, .. }, None) => {
-                    self.placements.insert((signer, order_id / ORDER_ID_STRIDE), valid_from);
-                }
-                (Operation::Cancel { order_id, .. }, reason)
-                    if reason != Some(FailureReason::InsufficientFee) =>
-                {
-                    let latest = self.cancels.entry((signer, order_id / ORDER_ID_STRIDE)).or_default();
-                    *latest = valid_from.max(*latest);
-                }
-                _ => {}
-            }
+        if let Ok(Payload { operation: Operation::Transfer { .. }, memo, .. }) =
+            Payload::from_bytes(transaction.get_payload())
+            && receipt.get_failure_reason().is_none()
+        {
+            let is_new = self.paid_invoices.insert((transaction.get_signer(), memo));
+            require!(is_new, DoublePayment, "{transaction:?} repeats a payment");
         }
-        Ok(())
+        self.orders.check_receipt(transaction, receipt)
     }
 }
 
@@ -165,9 +130,10 @@ impl Context<'_> {
     }
 
     pub fn check_new_blocks(&mut self) -> Checked {
-        let mut signers = BTreeSet::new();
+        let previous_height = self.history.checked_height;
         while let Some(reference) = self.checker.get_block(self.history.checked_height + 1) {
             self.history.checked_height = reference.block.get_height();
+            self.history.orders.begin_block(reference.block.get_header().time);
             let items =
                 reference.block.get_transactions().iter().zip(reference.output.receipts.iter_receipts());
             for (transaction, receipt) in items.filter(|(transaction, _)| transaction.is_in_session()) {
@@ -182,28 +148,15 @@ impl Context<'_> {
                 });
                 let receipt = Receipt::from_bytes(receipt).expect("the exchange has encoded the receipt");
                 self.history.check_inclusion(transaction, &receipt, reference.block.get_header().time)?;
-                signers.insert(transaction.get_signer());
+                if let Some(reason) = receipt.get_failure_reason() {
+                    self.count_effect(&String::from(reason));
+                }
             }
         }
-        signers.into_iter().try_for_each(|signer| self.check_open_orders(signer))
-    }
-
-    pub fn list_open_order_ids(&self, address: Address) -> Vec<OrderId> {
-        let query = OpenOrdersQuery { address, after_order_id: None, limit: u32::MAX };
-        let page = query.read_state(self.checker.get_state()).expect("the reference state is well-formed");
-        page.orders.iter().map(|order| order.order_id).collect()
-    }
-
-    /// A cancel covers its order in every session, unless the order has a later `valid_from`.
-    fn check_open_orders(&self, address: Address) -> Checked {
-        for order_id in self.list_open_order_ids(address) {
-            let key = (address, order_id / ORDER_ID_STRIDE);
-            let mut lost_ids = self.history.forgotten_orders.get(&key).into_iter().flatten();
-            let is_cancelled = self.history.cancels.get(&key) > self.history.placements.get(&key)
-                && lost_ids.all(|id| id.is_some_and(|id| self.checker.get_inclusion_height(id).is_some()));
-            require!(!is_cancelled, OrderOpenAfterCancel, "order {order_id} of {address}");
+        if self.history.checked_height == previous_height {
+            return Ok(());
         }
-        Ok(())
+        self.history.orders.check_state(self.checker.get_state())
     }
 }
 

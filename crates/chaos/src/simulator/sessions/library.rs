@@ -26,7 +26,7 @@ pub(super) struct Library {
     /// A confirmation is the height of its block.
     router: Router<Height>,
     pub routes: Vec<RouteId>,
-    /// The clock of the process.
+    /// The signing time of the process, or its system clock while that is unverified.
     pub wall: Timestamp,
     /// The time of the highest block that an endpoint has shown.
     pub block_time: Timestamp,

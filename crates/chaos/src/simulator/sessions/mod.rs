@@ -12,6 +12,7 @@ mod follower;
 mod history;
 mod library;
 mod link;
+mod orders;
 mod process;
 mod signing_log;
 

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_client::routing::{Event, Resolution};
-use jonquil_client::session::{MissedOrders, RecentOrders, Renamings, Session, Signing, TrailingCancel};
-use jonquil_client::{ClientError, build_next_window};
-use jonquil_exchange::{MAX_FORMER_IDS, Payload, Receipt, append_former_ids, decode_payload};
+use jonquil_client::session::Session;
+use jonquil_client::{ClientError, SigningClock};
+use jonquil_exchange::Payload;
 use jonquil_types::{
-    ChainId, Genesis, Height, MonotonicTime, NonceKey, SigningKey, Timestamp, Transaction, TransactionId,
-    ValidityWindow,
+    ChainId, Genesis, Height, MonotonicTime, NonceKey, Now, SigningKey, Timestamp, Transaction,
+    TransactionId, ValidityWindow,
 };
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -22,6 +22,7 @@ use super::defects::{SecondSignatures, weaken_position};
 use super::endpoint::Endpoint;
 use super::history::{Outcome, get_position};
 use super::library::Library;
+use super::orders::Signing;
 use super::signing_log::SigningLog;
 use super::{Context, is_removal};
 use crate::simulator::Defect;
@@ -33,6 +34,11 @@ const ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(375);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// After an expiry, the library may abandon the successors that have less than this left.
 const MAX_EXPIRY_MARGIN: Duration = Duration::from_secs(4);
+
+/// A fast clock counts this much late at most.
+const MAX_CLOCK_LEAD: Duration = Duration::from_secs(2);
+/// A block time that is further behind makes every clock count as slow.
+const MAX_BLOCK_TIME_LAG: Duration = Duration::from_secs(1);
 
 /// What survives a restart.
 #[derive(Clone)]
@@ -48,17 +54,21 @@ pub(super) struct ProcessConfig {
 pub(super) struct Process {
     config: ProcessConfig,
     pub library: Library,
+    /// The error of the system clock.
+    pub clock_offset_ms: i64,
+    /// Whether this process has signed with a fast clock.
+    has_read_fast_clock: bool,
+    process_number: u64,
+    signing_count: u64,
     pub signing_log: Arc<Mutex<SigningLog>>,
     /// The sessions that this process has opened, by ID.
     sessions: BTreeMap<u64, Session>,
     default_session: Option<Session>,
-    last_valid_from: Timestamp,
-    recent_orders: RecentOrders,
-    renamings: Renamings,
-    /// For the trailing cancels that need a receipt, by the ID of that transaction.
-    missed_orders: BTreeMap<TransactionId, MissedOrders>,
-    /// The key is the ID of the application's cancel.
-    pub trailing_cancels: BTreeMap<TransactionId, Vec<Transaction>>,
+    clock: SigningClock,
+    /// The reading of this step, if the clock is verified.
+    verified_reading: Option<Now>,
+    /// The height that the current poll has seen first.
+    polled_height: Option<Height>,
     /// The error of each outcome `Refused`, until the application takes it.
     pub refusal_errors: BTreeMap<TransactionId, ClientError>,
     /// The application has stored these bytes, so they survive a restart.
@@ -92,18 +102,20 @@ impl ProcessConfig {
 
 impl Process {
     pub fn new(config: ProcessConfig) -> Self {
-        let (signing_log, sessions, default_session, last_valid_from, unresolved, scans) = Default::default();
+        let (signing_log, sessions, default_session, unresolved, scans) = Default::default();
         Self {
             library: config.build_library(),
             config,
+            clock_offset_ms: 0,
+            has_read_fast_clock: false,
+            process_number: 0,
+            signing_count: 0,
             signing_log,
             sessions,
             default_session,
-            last_valid_from,
-            recent_orders: RecentOrders::default(),
-            renamings: Renamings::default(),
-            missed_orders: BTreeMap::new(),
-            trailing_cancels: BTreeMap::new(),
+            clock: SigningClock::default(),
+            verified_reading: None,
+            polled_height: None,
             refusal_errors: BTreeMap::new(),
             unresolved,
             scans,
@@ -116,10 +128,6 @@ impl Process {
         self.unresolved.values().map(|submission| &submission.transaction)
     }
 
-    pub fn has_session(&self, transaction: &Transaction) -> bool {
-        self.find_session(transaction).is_some()
-    }
-
     fn find_session(&self, transaction: &Transaction) -> Option<&Session> {
         self.sessions.get(&transaction.get_session_position()?.session_id)
     }
@@ -129,8 +137,9 @@ impl Process {
         let wall = self.library.wall;
         self.library.restart_process(self.config.build_library());
         self.library.wall = wall;
-        (self.sessions, self.default_session, self.last_valid_from) = Default::default();
-        (self.recent_orders, self.renamings, self.missed_orders, self.trailing_cancels) = Default::default();
+        (self.process_number, self.has_read_fast_clock) = (self.process_number + 1, false);
+        (self.sessions, self.default_session, self.clock, self.verified_reading, self.polled_height) =
+            Default::default();
         for submission in std::mem::take(&mut self.unresolved).into_values() {
             self.submit_transaction(submission.transaction, true, context);
         }
@@ -148,6 +157,49 @@ impl Process {
         session
     }
 
+    /// Call it at the start of each step. The poll of the endpoints is modelled on the reference chain.
+    pub fn read_clocks(&mut self, context: &mut Context<'_>) {
+        let wall = Timestamp(context.wall.0.saturating_add_signed(self.clock_offset_ms * 1000));
+        let now = Now { monotonic: context.now, wall };
+        self.clock.record_header(self.library.block_time, context.now);
+        if let Some(polled_height) = self.polled_height {
+            self.clock.record_header(context.checker.get_block_time(), context.now);
+            if polled_height < context.checker.get_height() {
+                self.clock.record_progress(now);
+            }
+        }
+        let time = self.clock.get_time(context.defect != Some(Defect::UncappedClock), now);
+        self.polled_height.take_if(|_| time.is_some());
+        self.library.wall = time.unwrap_or_else(|| self.clock.compute_window_time(now));
+        self.verified_reading = time.map(|_| now);
+    }
+
+    /// Returns whether the process can sign in this step. Otherwise it polls until it can.
+    pub fn verify_clock(&mut self, context: &mut Context<'_>) -> bool {
+        if self.verified_reading.is_none() && self.polled_height.is_none() {
+            context.count_effect("polls of the clock");
+            self.polled_height = Some(context.checker.get_height());
+            self.read_clocks(context);
+        }
+        self.verified_reading.is_some()
+    }
+
+    /// Returns the default window.
+    pub fn reserve_window(&mut self, lifetime: Duration, context: &mut Context<'_>) -> ValidityWindow {
+        let now = self.verified_reading.expect("the application signs only with a verified clock");
+        if self.library.wall < now.wall {
+            context.count_effect("capped signings");
+        }
+        // Without a client, `valid_from` follows each step back of the time.
+        let window = match context.defect {
+            Some(Defect::UncappedClock | Defect::DecreasingValidFrom) => {
+                self.clock.reserve_window(false, lifetime, || Now { wall: self.library.wall, ..now })
+            }
+            _ => self.clock.reserve_window(true, lifetime, || now),
+        };
+        window.expect("the clock is verified")
+    }
+
     /// Signs in the default session, with a window that ends after `lifetime`.
     pub fn sign_payload(
         &mut self,
@@ -155,51 +207,33 @@ impl Process {
         lifetime: Duration,
         context: &mut Context<'_>,
     ) -> Transaction {
-        let valid_from = build_next_window(self.last_valid_from, self.library.wall).valid_from;
-        self.last_valid_from = valid_from;
+        let window = self.reserve_window(lifetime, context);
         let session = match self.default_session.take() {
-            Some(session) if session.can_continue(valid_from) => session,
+            Some(session) if session.can_continue(window.valid_from) => session,
             _ => self.open_session(context),
         };
-        self.sessions.insert(session.get_session_id(), session.clone());
-        let window = ValidityWindow { valid_from, expires_at: self.library.wall + lifetime };
-        let (operation, now) = (&payload.operation, self.library.wall);
-        let former_ids = self.renamings.record_signing(&Signing {
-            operation,
-            valid_from,
-            now,
-            ahead_orders: &self.recent_orders.list_ahead_orders(0, valid_from, now),
-            time_before_step: self.recent_orders.get_time_before_step(valid_from),
-            capacity: if context.defect == Some(Defect::RenamedOrders) { 0 } else { MAX_FORMER_IDS },
-        });
-        let former_ids = former_ids.expect("the application reuses no order ID").stated;
-        former_ids.iter().for_each(|_| context.count_effect("former IDs"));
-        let transaction =
-            self.default_session.insert(session).sign_with_former_ids(payload, &former_ids, window);
-        let transaction = transaction.expect("the windows ascend");
-        let missed = self.recent_orders.record_operation(0, valid_from, operation, &former_ids, now);
-        if !missed.is_empty() && context.defect != Some(Defect::NoTrailingCancel) {
-            let cancels = self.sign_trailing_cancels(&missed, None, context);
-            self.trailing_cancels.insert(transaction.get_id(), cancels);
-            self.missed_orders.insert(transaction.get_id(), missed);
-        }
-        transaction
+        self.default_session.insert(session).sign_payload(payload, window).expect("the windows ascend")
     }
 
-    fn sign_trailing_cancels(
-        &self,
-        missed: &MissedOrders,
-        receipt: Option<&Receipt>,
+    /// Tells the checker that this process has just signed `transaction` with the default window.
+    pub fn record_signing(
+        &mut self,
+        transaction: &Transaction,
+        is_ordered: bool,
         context: &mut Context<'_>,
-    ) -> Vec<Transaction> {
-        let ProcessConfig { key, chain_id, .. } = &self.config;
-        let sign_cancel = |TrailingCancel { operation, former_ids, window }| {
-            let mut bytes = Payload::from(operation).to_bytes();
-            append_former_ids(&mut bytes, &former_ids);
-            Transaction::sign_payload(key, *chain_id, context.rng.random(), window, &bytes)
-                .expect("the window is valid")
+    ) -> Checked {
+        self.signing_count += 1;
+        self.has_read_fast_clock |= self.clock_offset_ms > 0;
+        let clock_lag = Duration::from_millis(self.clock_offset_ms.min(0).unsigned_abs());
+        let signing = Signing {
+            process_number: self.process_number,
+            sequence_number: self.signing_count,
+            true_time: context.wall,
+            lead_margin: if self.has_read_fast_clock { MAX_CLOCK_LEAD } else { Duration::ZERO },
+            lag_margin: clock_lag.max(context.wall - (context.checker.get_block_time() + MAX_BLOCK_TIME_LAG)),
+            is_ordered,
         };
-        missed.list_cancels(receipt).into_iter().map(sign_cancel).collect()
+        context.history.orders.record_signing(transaction, signing)
     }
 
     pub fn submit_transaction(
@@ -227,9 +261,6 @@ impl Process {
         self.unresolved.insert(transaction.get_id(), submission);
         self.unconfirmed_ends.insert(get_position(&transaction), window.expires_at);
         let route = *self.library.routes.choose(context.rng).expect("a process has a route");
-        for cancel in self.trailing_cancels.get(&transaction.get_id()).cloned().unwrap_or_default() {
-            self.library.handle_event(Event::TrailingCancelSubmitted { route, transaction: cancel }, context);
-        }
         let event = match self.find_session(&transaction).cloned() {
             Some(session) => Event::SubmittedInSession { route, transaction, session },
             None => Event::Submitted { route, transaction },
@@ -287,7 +318,6 @@ impl Process {
         let mut outcomes = Vec::new();
         for (id, resolution) in resolutions {
             context.write_trace(format_args!("the router resolves {id:?} as {resolution:?}"));
-            // The library has signed any other itself.
             let Some(submission) = self.unresolved.remove(&id) else { continue };
             let is_repeated = submission.is_repeated;
             let transaction = submission.transaction.clone();
@@ -334,33 +364,7 @@ impl Process {
         outcomes
             .iter()
             .try_for_each(|(transaction, outcome)| context.check_outcome(transaction.get_id(), *outcome))?;
-        for (transaction, outcome) in &outcomes {
-            if let Outcome::Confirmed(height) = outcome {
-                self.record_receipt(transaction, *height, context);
-            }
-        }
         Ok(outcomes)
-    }
-
-    fn record_receipt(&mut self, transaction: &Transaction, height: Height, context: &mut Context<'_>) {
-        let reference = context.checker.get_block(height).expect("the checker has the confirming block");
-        let mut items =
-            reference.block.get_transactions().iter().zip(reference.output.receipts.iter_receipts());
-        let (_, bytes) = items.find(|(it, _)| *it == transaction).expect("the outcome is checked");
-        let receipt = Receipt::from_bytes(bytes).expect("the exchange has encoded the receipt");
-        let payload =
-            decode_payload(transaction.get_payload()).expect("the application signs valid payloads");
-        self.renamings.record_receipt(
-            transaction.get_window().valid_from,
-            &payload.operation,
-            &payload.former_ids,
-            &receipt,
-        );
-        let missed = self.missed_orders.remove(&transaction.get_id()).unwrap_or_default();
-        for transaction in self.sign_trailing_cancels(&missed, Some(&receipt), context) {
-            let route = self.library.routes[0];
-            self.library.handle_event(Event::TrailingCancelSubmitted { route, transaction }, context);
-        }
     }
 }
 

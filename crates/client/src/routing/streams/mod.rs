@@ -205,26 +205,6 @@ impl<C> Streams<C> {
         self.resolutions.pop_front()
     }
 
-    pub fn is_unaccepted(&self, id: TransactionId) -> bool {
-        self.entries.get(&id).is_some_and(|it| it.history.accepted_at.is_none())
-    }
-
-    pub fn add_trailing_cancel(
-        &mut self,
-        route: RouteId,
-        cancel: Transaction,
-        routes: &mut Routes,
-        now: Now,
-    ) {
-        if !self.entries.contains_key(&cancel.get_id()) {
-            let mut entry = self.create_entry(route, cancel, now);
-            entry.history.may_be_pending = true;
-            self.add_entry(entry, None, routes);
-        } else if self.entries[&cancel.get_id()].state == State::Abandoned {
-            self.queue_entry(cancel.get_id(), now.monotonic);
-        }
-    }
-
     pub fn add_transaction(
         &mut self,
         route: RouteId,

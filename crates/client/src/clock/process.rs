@@ -1,0 +1,159 @@
+//! The clock of this process for each chain, and its open clients.
+//!
+//! Only the threads of callers lock the registry. In Python they hold the GIL, so no fork copies it while it is locked.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use jonquil_api::locks::Mutex;
+use jonquil_types::{ChainId, Genesis, MonotonicTime, Now, Timestamp, ValidityWindow};
+
+use super::SigningClock;
+use super::poll::{ClockPoll, SharedPoll};
+use crate::{Client, ClientConfig, SigningError};
+
+/// The key includes the process ID, so that the child of a fork has none of its parent's clients.
+static CHAINS: Mutex<BTreeMap<(u32, ChainId), Chain>> = Mutex::new(BTreeMap::new());
+
+#[derive(Default)]
+struct Chain {
+    clock: Arc<ProcessClock>,
+    /// Those of the open clients, without duplicates.
+    arguments: Vec<Weak<ClientArguments>>,
+    poll: Option<Weak<SharedPoll>>,
+}
+
+/// A [`SigningClock`] on the clocks of the operating system.
+pub(crate) struct ProcessClock {
+    state: SigningClock,
+    started_at: Instant,
+}
+
+/// The arguments of [`Client::new`]. A poll has clients of its own, because a connection belongs to the runtime that has
+/// opened it, which the signing thread may be blocking.
+struct ClientArguments {
+    genesis: Genesis,
+    endpoints: Vec<String>,
+    config: ClientConfig,
+}
+
+/// Counts as an open client until it is released or dropped.
+pub(crate) struct ClientRegistration {
+    pub process_id: u32,
+    pub clock: Arc<ProcessClock>,
+    arguments: Mutex<Option<Arc<ClientArguments>>>,
+}
+
+/// The clock for one signing.
+pub(crate) struct ClockHandle {
+    pub process_id: u32,
+    /// Without one, nothing verifies the time, or tells a session the outcomes of its transactions.
+    pub has_client: bool,
+    chain_id: ChainId,
+    clock: Arc<ProcessClock>,
+}
+
+impl Default for ProcessClock {
+    fn default() -> Self {
+        Self { state: SigningClock::default(), started_at: Instant::now() }
+    }
+}
+
+impl ProcessClock {
+    pub fn for_chain(chain_id: ChainId) -> Arc<Self> {
+        ClockHandle::new(chain_id).clock
+    }
+
+    /// The system clock is read first, so that a pause of this thread does not look like a lead.
+    fn read_clocks(&self) -> Now {
+        Now { wall: Timestamp::read_system_clock(), monotonic: MonotonicTime(0) + self.started_at.elapsed() }
+    }
+
+    pub fn record_header(&self, block_time: Timestamp) {
+        self.state.record_header(block_time, MonotonicTime(0) + self.started_at.elapsed());
+    }
+
+    pub(super) fn record_progress(&self) {
+        self.state.record_progress(self.read_clocks());
+    }
+
+    pub(super) fn read_verified_time(&self) -> Option<Timestamp> {
+        self.state.get_time(true, self.read_clocks())
+    }
+
+    /// See [`SigningClock::compute_window_time`].
+    pub fn read_time(&self) -> Timestamp {
+        self.state.compute_window_time(self.read_clocks())
+    }
+}
+
+impl ClientRegistration {
+    pub fn new(chain_id: ChainId, genesis: &Genesis, endpoints: &[String], config: &ClientConfig) -> Self {
+        let (process_id, mut chains) = (std::process::id(), CHAINS.lock());
+        let chain = chains.entry((process_id, chain_id)).or_default();
+        chain.arguments.retain(|it| it.strong_count() > 0);
+        let is_equal = |it: &Arc<ClientArguments>| it.endpoints == endpoints && it.config == *config;
+        let arguments =
+            chain.arguments.iter().filter_map(Weak::upgrade).find(is_equal).unwrap_or_else(|| {
+                let (genesis, endpoints, config) = (genesis.clone(), endpoints.to_vec(), config.clone());
+                let arguments = Arc::new(ClientArguments { genesis, endpoints, config });
+                chain.arguments.push(Arc::downgrade(&arguments));
+                arguments
+            });
+        Self { process_id, clock: chain.clock.clone(), arguments: Mutex::new(Some(arguments)) }
+    }
+
+    pub fn release_client(&self) {
+        *self.arguments.lock() = None;
+    }
+}
+
+impl ClockHandle {
+    pub fn new(chain_id: ChainId) -> Self {
+        let (process_id, mut chains) = (std::process::id(), CHAINS.lock());
+        let chain = chains.entry((process_id, chain_id)).or_default();
+        let has_client = chain.arguments.iter().any(|it| it.strong_count() > 0);
+        Self { process_id, has_client, chain_id, clock: chain.clock.clone() }
+    }
+
+    /// Returns `None` if the time needs no verification. Concurrent callers share one poll.
+    pub fn find_poll(&self) -> Option<ClockPoll> {
+        if !self.has_client || self.clock.read_verified_time().is_some() {
+            return None;
+        }
+        let key = (self.process_id, self.chain_id);
+        let arguments = Vec::from_iter(CHAINS.lock()[&key].arguments.iter().filter_map(Weak::upgrade));
+        let clients = arguments.iter().map(|it| Client::new(&it.genesis, &it.endpoints, it.config.clone()));
+        let own_poll = ClockPoll::new(clients.collect());
+        let mut chains = CHAINS.lock();
+        let slot = &mut chains.entry(key).or_default().poll;
+        let poll = slot.as_ref().and_then(Weak::upgrade).map_or(own_poll, ClockPoll);
+        *slot = Some(Arc::downgrade(&poll.0));
+        Some(poll)
+    }
+
+    /// Call it before taking any lock.
+    pub fn wait_until_verified(&self) -> Result<(), SigningError> {
+        self.find_poll().map_or(Ok(()), ClockPoll::wait_for_result)
+    }
+
+    pub fn read_time(&self) -> Timestamp {
+        if self.has_client { self.clock.read_time() } else { Timestamp::read_system_clock() }
+    }
+
+    pub fn raise_last_valid_from(&self, valid_from: Timestamp) {
+        self.clock.state.raise_last_valid_from(valid_from);
+    }
+
+    pub fn record_header(&self, block_time: Timestamp) {
+        self.clock.record_header(block_time);
+    }
+
+    /// Does not wait.
+    pub fn reserve_window(&self, lifetime: Duration) -> Result<ValidityWindow, SigningError> {
+        let window = self.clock.state.reserve_window(self.has_client, lifetime, || self.clock.read_clocks());
+        window
+            .ok_or_else(|| SigningError::UnverifiedClock("the system clock has just stepped forward".into()))
+    }
+}
