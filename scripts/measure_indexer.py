@@ -66,21 +66,19 @@ def measure_indexer(arguments: argparse.Namespace, directory: Path) -> None:
         command = ["psql", "-XAtq", "-U", "postgres", "-h", str(directory), "-c", sql, database]
         return subprocess.check_output(command, text=True).strip()
 
-    def is_current() -> bool:
-        return bool(fetch_json("status")["lagMs"] < 1000)
-
     network = f"--validators 1 --no-latency --fee 10 --base-port {port} --data-dir {directory}/net"
     with run_process(f"{binary} localnet {network} {accounts}"):
         wait_until((directory / "net/account_count").exists)
         run_sql("CREATE DATABASE chain", "postgres")
         with run_process(indexer_command):
-            wait_until(is_current)
+            wait_until(lambda: fetch_json("status")["lagMs"] < 1000)
             lags, rate = [], f"--rate {arguments.rate} --duration {arguments.seconds}s --read-rate 0"
             with run_process(f"{binary} load {client} {accounts} {rate}") as load:
                 while load.poll() is None:
                     lags.append(fetch_json("status")["lagMs"])
                     time.sleep(0.1)
-            wait_until(is_current)
+            end_time_us = time.time() * 1e6
+            wait_until(lambda: fetch_json("status")["time"] >= end_time_us)
             transaction_count = fetch_json("status")["transactionCount"]
             print(
                 f"{transaction_count} transactions in {arguments.seconds} s: lag {format_percentiles(lags)}"

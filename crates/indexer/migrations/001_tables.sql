@@ -54,8 +54,8 @@ CREATE TABLE transactions (
     refund numeric NOT NULL,
     memo bytea NOT NULL
 ) PARTITION BY RANGE (time);
+-- A node's getTransaction finds both by ID. An index on `id` would add a quarter to the time of the writer.
 CREATE INDEX ON transactions (time, index);
-CREATE INDEX ON transactions (id);
 
 CREATE TABLE trades (
     time timestamptz NOT NULL,
