@@ -1,7 +1,7 @@
 //! Parameters. Each method takes one JSON object, in which an unknown member is an error.
 
 use jonquil_exchange::{MarketId, OrderId, Position};
-use jonquil_types::{Address, Height, PredecessorId, Timestamp, TransactionId};
+use jonquil_types::{Address, Height, Timestamp, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr};
 
@@ -51,9 +51,6 @@ pub struct SendTransactionsParameters {
     /// Number of this call on its connection, from 0. Concurrent calls are admitted in this order.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sequence: Option<u64>,
-    /// For each transaction, its signer's transaction that must execute first. The list may be empty.
-    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "As::<Vec<Option<DisplayFromStr>>>")]
-    pub predecessors: Vec<Option<PredecessorId>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -253,11 +253,7 @@ impl Endpoint {
         transactions: &[Transaction],
     ) -> Result<Vec<Reply>, ClientError> {
         let encoded = transactions.iter().map(|item| Base64::from_bytes(item.as_bytes())).collect();
-        let parameters = SendTransactionsParameters {
-            transactions: encoded,
-            sequence: Some(sequence),
-            predecessors: Vec::new(),
-        };
+        let parameters = SendTransactionsParameters { transactions: encoded, sequence: Some(sequence) };
         let (sent_at, byte_count) = (Instant::now(), connection.get_received_bytes());
         let handle_error = |error: &_| self.handle_call_error(error, connection, sent_at, byte_count);
         let mut answer = pin!(connection.call_without_timeout(methods::SEND_TRANSACTIONS, parameters));

@@ -58,8 +58,6 @@ pub struct ConsensusConfig {
     /// How long a provably faulty peer is disconnected the first time. Zero keeps all peers connected.
     #[serde(with = "humantime_serde")]
     pub quarantine_duration: Duration,
-    /// Propose and vote at a height before its parent commits.
-    pub pipelining: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -87,7 +85,6 @@ impl Default for ConsensusConfig {
             block_work_limit: Duration::from_millis(150),
             vote_relay_count: 2,
             quarantine_duration: Duration::from_secs(600),
-            pipelining: true,
         }
     }
 }

@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use jonquil_mempool::{AdmissionError, FeeJob, FeeReport, Inserted, Mempool};
+use jonquil_mempool::{FeeJob, FeeReport, Inserted, Mempool};
+use jonquil_submission::{Refusal, Submitter};
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Decision, Epoch,
-    Evidence, ExecutionOutput, Hash, Header, Height, NodePhase, PredecessorId, PublicKey, SignedChange,
-    SigningState, TileHashes, TileId, Transaction, TransactionId, ValidatorHistory, ValidatorIndex,
-    VerifiedTransaction,
+    Evidence, ExecutionOutput, Hash, Header, Height, PublicKey, SignedChange, SigningState, TileHashes,
+    TileId, Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 
 use crate::{Message, PeerTable, ReadQuorum, SnapshotManifest, SyncRequest, VerifiedMessage};
@@ -327,48 +327,6 @@ pub enum ExecutionJob {
     /// Every chunk was valid and the history is in the block log: replaces the committed state, drops
     /// all overlays and writes a checkpoint.
     FinishRestore,
-}
-
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize,
-)]
-pub enum Refusal {
-    #[error("the signature is invalid for this signer and chain")]
-    InvalidSignature,
-    #[error("the network is overloaded")]
-    Overloaded,
-    #[error("no quorum is reachable, or no block has committed recently")]
-    ChainStalled,
-    #[error("this node is catching up with the chain")]
-    NodeBehind,
-    #[error(transparent)]
-    Refused(#[from] AdmissionError),
-    #[error("the node has halted at its engine.halt_height")]
-    ChainHalted,
-}
-
-/// What the driver knows about the call behind an `Event::Submit`.
-#[derive(Clone, Debug, Default)]
-pub struct Submitter {
-    pub client: jonquil_mempool::ClientId,
-    /// Replaces `client` for each transaction that a follower has forwarded. The list may be empty.
-    pub forwarded_clients: Vec<jonquil_mempool::ClientId>,
-    /// How long the call has waited in this node. It counts toward the wait for credit.
-    pub wait_time: std::time::Duration,
-    /// For each transaction, its signer's transaction that must execute first. The list may be empty.
-    pub predecessors: Vec<Option<PredecessorId>>,
-}
-
-impl Refusal {
-    /// Returns the refusal of every submission in `phase`, or `None` if the node admits them.
-    pub fn from_phase(phase: NodePhase) -> Option<Self> {
-        match phase {
-            NodePhase::Active => None,
-            NodePhase::Stalled => Some(Self::ChainStalled),
-            NodePhase::Halted => Some(Self::ChainHalted),
-            NodePhase::Recovering | NodePhase::Syncing => Some(Self::NodeBehind),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

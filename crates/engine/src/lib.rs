@@ -43,6 +43,7 @@ pub use engine::{Engine, compute_max_active_lag, compute_stall_timeout};
 pub use follower::{Follower, FollowerEvent};
 pub use ingress::GossipFilter;
 pub use interface::*;
+pub use jonquil_submission::{Refusal, Submitter};
 pub use message::*;
 pub use peer_table::{MeshPeer, PeerTable};
 pub use quarantine::Misbehavior;

@@ -18,7 +18,7 @@ fn draft_comes_with_a_whole_window_of_committed_blocks() {
     let (chain_id, mut now) = (genesis.compute_chain_id(), Now::default());
     let mut mempool = Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0);
     let verified = verify_transactions(chain_id, vec![sign_transaction(chain_id, 0, 0, now.wall, &[])]);
-    mempool.insert_submissions(verified.into_iter().flatten().collect(), &[], None, ValidatorIndex(0), now);
+    mempool.insert_submissions(verified.into_iter().flatten().collect(), None, ValidatorIndex(0), now);
     mempool.set_fee(1);
     let boot = BootState {
         history: Arc::new(ValidatorHistory::from_genesis(&genesis)),

@@ -9,10 +9,10 @@ use bytes::{Buf, Bytes};
 use futures_util::StreamExt;
 use jonquil_dial::{CongestionControl, ReadHalf, WriteHalf, select_congestion_control, split_stream};
 use jonquil_engine::{SyncRequest, SyncResponse};
-use jonquil_mempool::ClientId;
 use jonquil_rpc::Admission;
+use jonquil_submission::ClientId;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
-use jonquil_types::{Block, Certificate, ChainId, NodePhase, PredecessorId, Transaction, encode_value};
+use jonquil_types::{Block, Certificate, ChainId, NodePhase, Transaction, encode_value};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -20,7 +20,7 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::{ReadProbe, ReadProof};
 
-pub const FEED_VERSION: u16 = 5;
+pub const FEED_VERSION: u16 = 6;
 /// The limit is above the largest batch of a forwarder. A longer frame closes the connection.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Both ends send a frame at least this often.
@@ -40,8 +40,8 @@ pub struct Hello {
     pub chain_id: ChainId,
 }
 
-/// A transaction, its signer's transaction that must execute first, and the client that has submitted it.
-pub type OrderedTransaction = (Transaction, Option<PredecessorId>, ClientId);
+/// A transaction, and the client that has submitted it.
+pub type ForwardedTransaction = (Transaction, ClientId);
 
 /// A message from a follower to its upstream.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -53,7 +53,7 @@ pub enum Request {
     /// their replies come in `Reply::PageFragment`s.
     Sync(SyncRequest),
     /// Answered by `Reply::Admission`, in order.
-    Submit(Vec<OrderedTransaction>),
+    Submit(Vec<ForwardedTransaction>),
     /// Answered by `Reply::ReadProof` in any order, or not at all.
     ReadProbe(ReadProbe),
     /// The number of `Reply::PageFragment`s that have arrived on this connection.

@@ -5,7 +5,6 @@ use std::sync::LazyLock;
 use jonquil_engine::{Event, Message, SyncRequest, SyncResponse, Verifier};
 use jonquil_follower::wire::{FEED_VERSION, Hello, Reply, Request};
 use jonquil_rpc::{Admission, Inserted, Refusal};
-use jonquil_types::PredecessorId;
 use jonquil_types::testing::{build_added_validator, certify_empty_block};
 use jonquil_types::*;
 
@@ -74,16 +73,7 @@ pub fn build_feed_seeds() -> Vec<Vec<u8>> {
         Request::PushBodies(true),
         Request::Sync(SyncRequest::ChangeProofs(Epoch(1))),
         Request::Submit(
-            TRANSACTIONS
-                .iter()
-                .cloned()
-                .zip([
-                    None,
-                    Some(PredecessorId::from_nonce(0)),
-                    Some(PredecessorId::from_transaction(&TRANSACTIONS[1])),
-                ])
-                .map(|(transaction, predecessor)| (transaction, predecessor, Default::default()))
-                .collect(),
+            TRANSACTIONS.iter().cloned().map(|transaction| (transaction, Default::default())).collect(),
         ),
     ];
     let replies = [

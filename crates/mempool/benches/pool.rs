@@ -52,7 +52,6 @@ impl Workload {
             let batch = transactions.by_ref().take(GOSSIP_BATCH_LENGTH).collect();
             let results = self.mempool.insert_submissions(
                 batch,
-                &[],
                 None,
                 ValidatorIndex((index % 100) as u16),
                 Now::default(),

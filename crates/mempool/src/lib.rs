@@ -1,15 +1,12 @@
-//! Pending transactions: the pool with its selection and replay protection, and the fair queue before it.
+//! Pending transactions: the pool with its selection and replay protection.
 //!
 //! It is deterministic and free of I/O. `docs/gossip.md` describes its behaviour.
 
-mod fair_queue;
 mod pool;
-mod post_dated_shares;
 
-pub use fair_queue::{ClientId, FairQueue, NextItem};
+pub use jonquil_submission::{AdmissionError, Inserted};
 pub use pool::{
-    AdmissionError, Availability, BlockValidityError, Charge, CheckedBlock, FeeJob, FeeReport, FundingList,
-    Inserted, MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, PREFETCH_COUNT, ProposalDraft, ReplaySet,
+    Availability, BlockValidityError, Charge, CheckedBlock, FeeJob, FeeReport, FundingList,
+    MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, PREFETCH_COUNT, ProposalDraft, ReplaySet,
     SelectionRequest, SortKey,
 };
-pub use post_dated_shares::PostDatedShares;

@@ -125,6 +125,16 @@ pub(crate) fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
+/// `testnet` and `localnet` of earlier releases wrote these keys into every home. A switch is ignored only with the value
+/// that matches the present behaviour.
+const OBSOLETE_ENGINE_KEYS: [(&str, &str, Option<bool>); 5] = [
+    ("mempool", "max_extra_age", None),
+    ("consensus", "pipelining", Some(true)),
+    ("propagation", "announce_full_ids", Some(false)),
+    ("propagation", "repair_from_proposer_only", Some(false)),
+    ("propagation", "skip_fragment_broadcast", Some(false)),
+];
+
 fn find_table<'a, 'text>(parent: &'a mut DeTable<'text>, key: &str) -> Option<&'a mut DeTable<'text>> {
     match parent.get_mut(key)?.get_mut() {
         DeValue::Table(table) => Some(table),
@@ -161,11 +171,14 @@ impl NodeConfig {
 
     fn deserialize_text(text: &str) -> Result<Self, toml::de::Error> {
         let mut document = DeTable::parse(text)?;
-        // `testnet` and `localnet` of version 0.1.0 wrote this key into every home. It has no effect any more.
-        if let Some(mempool) =
-            find_table(document.get_mut(), "engine").and_then(|it| find_table(it, "mempool"))
-        {
-            mempool.remove("max_extra_age");
+        for (section, key, value) in OBSOLETE_ENGINE_KEYS {
+            if let Some(table) =
+                find_table(document.get_mut(), "engine").and_then(|it| find_table(it, section))
+                && value
+                    .is_none_or(|value| table.get(key).and_then(|it| it.get_ref().as_bool()) == Some(value))
+            {
+                table.remove(key);
+            }
         }
         Self::deserialize(toml::Deserializer::from(document))
     }

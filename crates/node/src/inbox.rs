@@ -201,8 +201,8 @@ pub(crate) mod tests {
 
     use jonquil_engine::{Refusal, Verifier};
     use jonquil_gossip::{Batch, GossipMessage};
-    use jonquil_mempool::ClientId;
     use jonquil_rpc::{Admission, CallArrival, SubmissionSource};
+    use jonquil_submission::ClientId;
     use jonquil_types::testing::{build_genesis, sign_transaction};
     use jonquil_types::{ChainId, Epoch, Signature, Timestamp};
     use tokio::sync::oneshot::{self, error::TryRecvError};

@@ -39,9 +39,15 @@ fn config_accepts_a_byte_order_mark_and_crlf() {
 }
 
 #[test]
-fn config_accepts_the_obsolete_key_that_testnet_wrote() {
+fn config_accepts_the_obsolete_keys_that_testnet_wrote() {
     let config = NodeConfig::from_toml("[engine.mempool]\nmax_extra_age = '100ms'\nmax_bytes = 7").unwrap();
     assert_eq!(config.engine.mempool.max_bytes, 7);
+    NodeConfig::from_toml(
+        "[engine.consensus]\npipelining = true\n[engine.propagation]\nannounce_full_ids = false",
+    )
+    .unwrap();
+    let error = NodeConfig::from_toml("[engine.consensus]\npipelining = false").unwrap_err();
+    assert!(format!("{error:#}").contains("pipelining"), "{error:#}");
 }
 
 /// A write in place leaves an empty file after a crash. The hard link shows whether the old content was touched.

@@ -4,7 +4,6 @@
 #[path = "../tests/support/mod.rs"]
 mod support;
 
-use jonquil_propagation::PropagationConfig;
 use support::Network;
 use support::fixtures::*;
 
@@ -20,33 +19,24 @@ const MISS_PATTERNS: [MissPattern; 6] = [
 ];
 
 fn main() {
-    let defaults = PropagationConfig::default;
-    let configs = [
-        ("default", defaults()),
-        ("announce_full_ids", PropagationConfig { announce_full_ids: true, ..defaults() }),
-        ("repair_from_proposer_only", PropagationConfig { repair_from_proposer_only: true, ..defaults() }),
-        ("skip_fragment_broadcast", PropagationConfig { skip_fragment_broadcast: true, ..defaults() }),
-    ];
     let block = build_block(get_transactions(8000));
     println!(
-        "| Configuration | Misses | Last ready, ms | Last commit, ms | Proposer, MB | Repaired | From proposer | Sent between groups | Messages |"
+        "| Misses | Last ready, ms | Last commit, ms | Proposer, MB | Repaired | From proposer | Sent between groups | Messages |"
     );
-    for (config_name, config) in configs {
-        for (pattern_name, is_pending) in MISS_PATTERNS {
-            let mut network = Network::with_config(100, config.clone(), 32);
-            network.fill_mempools(get_transactions(8000), is_pending);
-            network.propose_block(0, &block);
-            network.run_for_millis(20_000);
-            println!(
-                "| {config_name} | {pattern_name} | {} | {} | {:.2} | {} | {} | {} | {} |",
-                network.assert_ready(&block, 1..100).as_millis(),
-                network.compute_commit_time(&block).as_millis(),
-                network.sum_counter("proposer_bytes") as f64 / 1e6,
-                network.sum_counter("repaired_txs"),
-                network.sum_counter("repaired_txs_from_proposer"),
-                network.remote_repair_count,
-                network.nodes.iter().map(|node| node.sent_message_count).sum::<usize>(),
-            );
-        }
+    for (pattern_name, is_pending) in MISS_PATTERNS {
+        let mut network = Network::new(100);
+        network.fill_mempools(get_transactions(8000), is_pending);
+        network.propose_block(0, &block);
+        network.run_for_millis(20_000);
+        println!(
+            "| {pattern_name} | {} | {} | {:.2} | {} | {} | {} | {} |",
+            network.assert_ready(&block, 1..100).as_millis(),
+            network.compute_commit_time(&block).as_millis(),
+            network.sum_counter("proposer_bytes") as f64 / 1e6,
+            network.sum_counter("repaired_txs"),
+            network.sum_counter("repaired_txs_from_proposer"),
+            network.remote_repair_count,
+            network.nodes.iter().map(|node| node.sent_message_count).sum::<usize>(),
+        );
     }
 }

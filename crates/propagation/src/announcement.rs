@@ -4,30 +4,23 @@
 //! one. Short IDs are a lookup hint: false ones cost repair traffic and nothing else.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::limits::{FRAGMENT_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::{
-    Block, BlockMetadata, Hash, Header, Transaction, TransactionId, hash_fragment, hash_fragment_list,
-};
+use jonquil_types::limits::MAX_BLOCK_TRANSACTIONS;
+use jonquil_types::{Block, BlockMetadata, Hash, Header, Transaction, TransactionId, hash_fragment_list};
 use siphasher::sip::SipHasher13;
 
 use crate::{BlockKey, PropagationConfig};
 
-/// Full IDs of the largest block, plus its fragment hashes and metadata. A larger payload is a bad copy.
-pub(crate) const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_TRANSACTIONS * size_of::<TransactionId>() + (256 << 10);
+/// Short IDs of the largest block, plus its fragment hashes and metadata. A larger payload is a bad copy.
+pub(crate) const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_TRANSACTIONS * size_of::<ShortId>() + (256 << 10);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Announcement {
     pub header: Header,
     pub metadata: BlockMetadata,
-    pub ids: AnnouncedIds,
+    pub scheme: ShortIdScheme,
+    /// One per transaction, in block order.
+    pub short_ids: Vec<ShortId>,
     pub fragment_hashes: Vec<Hash>,
-}
-
-/// One entry per transaction, in block order.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum AnnouncedIds {
-    Short(ShortIdScheme, Vec<ShortId>),
-    Full(Vec<TransactionId>),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -70,17 +63,13 @@ impl Announcement {
     pub fn new(block: &Block, config: &PropagationConfig, prefix_bits: u32, salt: [u8; 16]) -> Self {
         // A pass of its own, so that the cache misses overlap.
         let full_ids: Vec<_> = block.get_transactions().iter().map(Transaction::get_id).collect();
-        let ids = if config.announce_full_ids {
-            AnnouncedIds::Full(full_ids)
-        } else {
-            let prefix_bits = prefix_bits.min(u32::BITS) as u8;
-            let scheme = ShortIdScheme { salt, prefix_bits, keyed_bits: config.short_id_keyed_bits };
-            AnnouncedIds::Short(scheme, full_ids.iter().map(|id| scheme.compute_short_id(id)).collect())
-        };
+        let prefix_bits = prefix_bits.min(u32::BITS) as u8;
+        let scheme = ShortIdScheme { salt, prefix_bits, keyed_bits: config.short_id_keyed_bits };
         Self {
             header: block.get_header().clone(),
             metadata: block.get_metadata().clone(),
-            ids,
+            scheme,
+            short_ids: full_ids.iter().map(|id| scheme.compute_short_id(id)).collect(),
             fragment_hashes: block.get_fragment_hashes().to_vec(),
         }
     }
@@ -100,15 +89,7 @@ impl Announcement {
     }
 
     fn matches_header(&self) -> bool {
-        let transaction_count = self.header.transaction_count as usize;
-        let has_matching_ids = match &self.ids {
-            AnnouncedIds::Short(_, short_ids) => short_ids.len() == transaction_count,
-            AnnouncedIds::Full(ids) => {
-                let hashes = ids.chunks(FRAGMENT_TRANSACTIONS).map(|run| hash_fragment(run.iter().copied()));
-                ids.len() == transaction_count && hashes.eq(self.fragment_hashes.iter().copied())
-            }
-        };
-        has_matching_ids
+        self.short_ids.len() == self.header.transaction_count as usize
             && self.fragment_hashes.len() == self.header.get_fragment_count()
             && hash_fragment_list(&self.fragment_hashes) == self.header.fragments_hash
             && self.metadata.compute_hash() == self.header.metadata_hash

@@ -13,7 +13,7 @@ use jonquil_types::{
 };
 
 use crate::message::{build_slot_mask, iter_slots};
-use crate::{AnnouncedIds, Announcement, FragmentReply, FragmentRequest, ShortId, ShortIdScheme};
+use crate::{Announcement, FragmentReply, FragmentRequest, ShortId, ShortIdScheme};
 
 /// Enough lookups to overlap their cache misses, and few enough that the transactions are still in the
 /// cache and the TLB when they are matched and hashed.
@@ -24,7 +24,6 @@ pub(crate) struct Assembly {
     metadata: BlockMetadata,
     fragment_hashes: Vec<Hash>,
     scheme: ShortIdScheme,
-    /// The list is empty if the announcement had full IDs.
     short_ids: Vec<ShortId>,
     fragments: Vec<FragmentState>,
     /// Bytes accepted from peers by short ID. Past `Header::body_bytes`, only full IDs are trusted.
@@ -119,20 +118,12 @@ impl PartialFragment {
 impl Assembly {
     /// `announcement` must come from [`Announcement::from_payload`], which checks its lengths.
     pub fn new(announcement: Announcement, mempool: &Mempool) -> Self {
-        let Announcement { header, metadata, ids, fragment_hashes } = announcement;
-        let (scheme, short_ids, full_ids) = match ids {
-            AnnouncedIds::Short(scheme, short_ids) => (scheme, short_ids, Vec::new()),
-            AnnouncedIds::Full(full_ids) => (ShortIdScheme::default(), Vec::new(), full_ids),
-        };
+        let Announcement { header, metadata, scheme, short_ids, fragment_hashes } = announcement;
         let build_fragment = |index: usize| {
             let start = index * FRAGMENT_TRANSACTIONS;
             let slot_count = (header.transaction_count as usize - start).min(FRAGMENT_TRANSACTIONS);
             let (slots, missing_mask) = (vec![None; slot_count], build_slot_mask(slot_count));
-            let mut partial = PartialFragment { slots, missing_mask, ..PartialFragment::default() };
-            if let Some(ids) = full_ids.get(start..start + slot_count) {
-                partial.adopt_ids(ids.to_vec());
-            }
-            FragmentState::Partial(partial)
+            FragmentState::Partial(PartialFragment { slots, missing_mask, ..PartialFragment::default() })
         };
         let indexes: Vec<usize> = (0..fragment_hashes.len()).collect();
         let mut assembly = Self {

@@ -20,7 +20,7 @@ mod schedule;
 mod serving;
 mod store;
 
-pub use announcement::{AnnouncedIds, Announcement, ShortId, ShortIdScheme};
+pub use announcement::{Announcement, ShortId, ShortIdScheme};
 pub use config::PropagationConfig;
 pub use erasure::{ErasureCode, ShardSet};
 pub use interface::{Context, PropagationAction};

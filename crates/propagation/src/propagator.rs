@@ -87,8 +87,7 @@ impl Propagator {
             held.budget = Some(ProposerBudget::new(round_offset, now));
         }
         // A quorum prevoted for a re-proposed block, so it has enough holders.
-        let needs_broadcast =
-            proposal.proposal.valid_round.is_none() && !self.environment.config.skip_fragment_broadcast;
+        let needs_broadcast = proposal.proposal.valid_round.is_none();
         if let Some(state) = self.store.find_proposal(&proposal) {
             state.broadcast_at = needs_broadcast.then_some(now + BROADCAST_DELAY);
         }

@@ -294,7 +294,7 @@ impl RepairSchedule {
         environment: &mut Environment,
         context: &Context,
     ) {
-        if age < self.escalation_age || environment.config.repair_from_proposer_only {
+        if age < self.escalation_age {
             return;
         }
         if assembly.count_missing_slots() as usize * TYPICAL_TRANSACTION_BYTES
@@ -361,16 +361,13 @@ impl RepairSchedule {
         environment: &Environment,
         context: &Context,
     ) -> Step {
-        // A certified block must be obtainable without its proposer, whatever the configuration.
-        let asks_peers = !environment.config.repair_from_proposer_only || self.is_required;
-        let peer_step =
-            asks_peers.then(|| self.choose_peer_step(index, fragment, candidates, environment, context));
+        let peer_step = self.choose_peer_step(index, fragment, candidates, environment, context);
         let is_usable = |peer: &ValidatorIndex| {
             environment.is_peer(*peer)
                 && context.is_reachable(*peer)
                 && fragment.has_attempts_left(Tier::Proposer)
         };
-        match (peer_step.flatten(), self.proposer.filter(is_usable)) {
+        match (peer_step, self.proposer.filter(is_usable)) {
             (Some(step), _) => step,
             _ if fragment.hedge_at.is_some() => Step::Wait,
             (None, Some(peer)) => Step::Ask { peer, tier: Tier::Proposer, can_defer: false },
@@ -404,7 +401,6 @@ impl RepairSchedule {
         }
         let holder = self
             .proposer
-            .filter(|_| !environment.config.skip_fragment_broadcast)
             .and_then(|proposer| environment.find_fragment_holder(self.block_id, proposer, index, context));
         if let Some((peer, has_better_rank)) =
             self.choose_member(index, fragment, holder, candidates, environment)

@@ -135,7 +135,7 @@ impl HeldBlock {
         context: &mut Context,
     ) {
         let share_bytes = compute_budget_share(self.block.get_header().body_bytes as usize, environment);
-        let budget = self.budget.as_ref().filter(|_| !environment.config.repair_from_proposer_only);
+        let budget = self.budget.as_ref();
         let allowed_bytes = budget.map_or(usize::MAX, |budget| {
             budget.get_remaining_bytes(requester, share_bytes, context.now.monotonic)
         });

@@ -56,8 +56,10 @@ fn short_ids_of_another_block_yield_the_proposed_block() {
         let (mut network, _) = build_filled_network(validator_count, 600);
         let block = build_block(get_transactions(300));
         let other_block = build_block(&get_transactions(other_block_offset + 300)[other_block_offset..]);
-        let announcement =
-            Announcement { ids: build_announcement(&other_block).ids, ..build_announcement(&block) };
+        let announcement = Announcement {
+            short_ids: build_announcement(&other_block).short_ids,
+            ..build_announcement(&block)
+        };
         propose_announcement(&mut network, &block, &announcement);
         network.run_for_millis(600);
         network.assert_ready(&block, 1..validator_count);
@@ -69,8 +71,8 @@ fn false_announcement_does_not_discredit_a_certified_block() {
     let corruptions: [fn(&mut Announcement); 4] = [
         |announcement| announcement.fragment_hashes.reverse(),
         |announcement| announcement.metadata.reputation.push(Default::default()),
-        |announcement| announcement.ids = AnnouncedIds::Short(ShortIdScheme::default(), Vec::new()),
-        |announcement| announcement.ids = AnnouncedIds::Full(vec![Default::default(); 300]),
+        |announcement| announcement.short_ids.clear(),
+        |announcement| announcement.short_ids.push(announcement.short_ids[0]),
     ];
     for corrupt_announcement in corruptions {
         let (mut network, block) = build_filled_network(4, 300);
@@ -189,9 +191,8 @@ fn forged_signature_in_the_block_is_proven_everywhere() {
 
 #[test]
 fn unverified_gossip_needs_no_repair_and_hides_no_forged_signature() {
-    for (announce_full_ids, is_forged) in [(false, false), (false, true), (true, false), (true, true)] {
-        let config = PropagationConfig { announce_full_ids, ..PropagationConfig::default() };
-        let mut network = Network::with_config(16, config, 32);
+    for is_forged in [false, true] {
+        let mut network = Network::new(16);
         let mut transactions = build_block(get_transactions(300)).get_transactions().to_vec();
         if is_forged {
             transactions[100] = forge_transaction(&transactions[100]);
@@ -286,7 +287,7 @@ fn faulty_third_of_the_repair_peers_costs_little_time() {
 #[test]
 fn forged_reply_that_matches_its_short_id_does_not_invalidate_the_block() {
     // Every forgery matches a short ID of zero bits.
-    let config = PropagationConfig { short_id_keyed_bits: 0, ..PropagationConfig::default() };
+    let config = PropagationConfig { short_id_keyed_bits: 0 };
     let (mut network, block) = (Network::with_config(16, config, 0), build_block(get_transactions(640)));
     network.filter = Box::new(|from, _, mut message| {
         if let PropagationMessage::RepairReply { fragments, .. } = &mut message
@@ -310,7 +311,7 @@ fn forged_reply_that_matches_its_short_id_does_not_invalidate_the_block() {
 
 #[test]
 fn forged_whole_fragment_is_rejected_even_if_every_short_id_matches() {
-    let config = PropagationConfig { short_id_keyed_bits: 0, ..PropagationConfig::default() };
+    let config = PropagationConfig { short_id_keyed_bits: 0 };
     let (mut network, block) = (Network::with_config(16, config, 0), build_block(get_transactions(640)));
     network.filter = Box::new(|from, _, mut message| {
         if let PropagationMessage::RepairReply { fragments, .. } = &mut message
@@ -331,8 +332,8 @@ fn forged_whole_fragment_is_rejected_even_if_every_short_id_matches() {
 #[test]
 fn unsolicited_announcement_is_ignored() {
     let (mut network, block) = build_filled_network(4, 100);
-    let other_ids = build_announcement(&build_block(&get_transactions(200)[100..])).ids;
-    let payload = encode_value(&Announcement { ids: other_ids, ..build_announcement(&block) });
+    let other_ids = build_announcement(&build_block(&get_transactions(200)[100..])).short_ids;
+    let payload = encode_value(&Announcement { short_ids: other_ids, ..build_announcement(&block) });
     let proposal = network.propose_block(0, &block);
     let message =
         PropagationMessage::AnnouncementReply { key: BlockKey::from_block(&block), proposal: None, payload };

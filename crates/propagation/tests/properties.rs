@@ -30,11 +30,8 @@ prop_compose! {
         miss_percent in prop::sample::select(vec![0, 2, 20, 90, 100]),
         loss_percent in 0..25_u64,
         (prefix_bits, short_id_keyed_bits) in prop::sample::select(vec![(32, 32), (7, 1), (2, 6), (0, 0)]),
-        switches in prop::array::uniform3(prop::bool::weighted(0.2)),
     ) -> Scenario {
-        let [announce_full_ids, repair_from_proposer_only, skip_fragment_broadcast] = switches;
-        let config =
-            PropagationConfig { short_id_keyed_bits, announce_full_ids, repair_from_proposer_only, skip_fragment_broadcast };
+        let config = PropagationConfig { short_id_keyed_bits };
         Scenario { seed, validator_count, transaction_count, miss_percent, loss_percent, prefix_bits, config }
     }
 }

@@ -118,8 +118,11 @@ fn same_nonce_rivals_do_not_block_repair() {
 
 #[test]
 fn proposer_budget_grows_until_the_block_is_served() {
-    let config = PropagationConfig { skip_fragment_broadcast: true, ..PropagationConfig::default() };
-    let mut network = Network::with_config(16, config, 32);
+    let mut network = Network::new(16);
+    network.filter = Box::new(|_, _, message| match message {
+        PropagationMessage::Fragments { .. } => Vec::new(),
+        message => deliver_message(message),
+    });
     (2..16).for_each(|node| network.reachable[node] = false);
     let block = build_block(get_transactions(2000));
     network.propose_block(0, &block);
@@ -130,25 +133,11 @@ fn proposer_budget_grows_until_the_block_is_served() {
 }
 
 #[test]
-fn alternative_configurations_deliver_the_block() {
-    let is_pending = |node: usize, position: usize| !(node + position).is_multiple_of(20);
-    let build_network = |config| Network::with_config(16, config, 32);
-    let full_ids = PropagationConfig { announce_full_ids: true, ..PropagationConfig::default() };
-    let (full_ids, _) = run_proposal(build_network(full_ids), 500, 200, is_pending);
-    let (short_ids, _) = run_proposal(Network::new(16), 500, 200, is_pending);
-    assert!(full_ids.nodes[0].sent_bytes > short_ids.nodes[0].sent_bytes + 500 * 24 * 4);
-    let proposer_only = PropagationConfig { repair_from_proposer_only: true, ..PropagationConfig::default() };
-    let (network, _) = run_proposal(build_network(proposer_only), 500, 300, is_pending);
-    assert!(network.sum_counter("repaired_txs") > 0);
-    assert_eq!(network.sum_counter("repaired_txs"), network.sum_counter("repaired_txs_from_proposer"));
-}
-
-#[test]
 fn colliding_short_ids_yield_the_exact_block() {
     for (validator_count, prefix_bits, keyed_bits) in
         [(4, 8, 2), (16, 10, 0), (16, 1, 8), (16, 0, 0), (100, 9, 3)]
     {
-        let config = PropagationConfig { short_id_keyed_bits: keyed_bits, ..PropagationConfig::default() };
+        let config = PropagationConfig { short_id_keyed_bits: keyed_bits };
         let mut network = Network::with_config(validator_count, config, prefix_bits);
         network.fill_mempools(&get_transactions(1000)[300..], |_, _| true);
         let (network, _) = run_proposal(network, 300, 1000, |node, position| (node + position) % 7 != 0);
@@ -166,7 +155,7 @@ fn postdated_lookalikes_need_no_repair() {
     });
     let lookalikes =
         Vec::from_iter(verify_transactions(CHAIN_ID, lookalikes.collect()).into_iter().flatten());
-    let config = PropagationConfig { short_id_keyed_bits: 0, ..PropagationConfig::default() };
+    let config = PropagationConfig { short_id_keyed_bits: 0 };
     let mut network = Network::with_config(4, config, 8);
     // Two arrive before their targets, and two after.
     for batch in [&lookalikes[..2], transactions, &lookalikes[2..]] {

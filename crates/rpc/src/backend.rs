@@ -4,15 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-pub use jonquil_engine::Refusal;
-use jonquil_engine::Submitter;
-use jonquil_mempool::{ClientId, Inserted};
 use jonquil_state::{BlockProof, State};
+pub use jonquil_submission::Refusal;
+use jonquil_submission::Submitter;
+use jonquil_submission::{ClientId, Inserted};
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
     Block, Certificate, CertifiedHeader, EncodedCommit, EngineStatus, Evidence, ExecutionOutput, Height,
-    LinkStatus, NodePhase, PredecessorId, SignedChange, Timestamp, Transaction, ValidatorHistory,
-    ValidatorIndex,
+    LinkStatus, NodePhase, SignedChange, Timestamp, Transaction, ValidatorHistory, ValidatorIndex,
 };
 use tokio::sync::oneshot;
 
@@ -138,23 +137,21 @@ pub enum SubmissionSource {
     Feed,
 }
 
-/// Where and when a call reached the RPC server, and its conditions.
+/// Where and when a call reached the RPC server.
 #[derive(Clone, Debug, Default)]
 pub struct CallArrival {
     pub client: ClientId,
     /// For each transaction from a follower, the client that has sent it there. The list is empty otherwise.
     pub forwarded_clients: Vec<ClientId>,
     pub received_at: Option<Instant>,
-    /// For each transaction, a version 1 transaction of its signer that the node must have. The list may be empty.
-    pub predecessors: Vec<Option<PredecessorId>>,
 }
 
 impl CallArrival {
     /// Reads the clock if `received_at` is set.
     pub fn into_submitter(self) -> Submitter {
-        let Self { client, forwarded_clients, received_at, predecessors } = self;
+        let Self { client, forwarded_clients, received_at } = self;
         let wait_time = received_at.map(|time| time.elapsed()).unwrap_or_default();
-        Submitter { client, forwarded_clients, wait_time, predecessors }
+        Submitter { client, forwarded_clients, wait_time }
     }
 }
 

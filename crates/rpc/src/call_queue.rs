@@ -1,6 +1,6 @@
 //! The submission calls that wait for a validator's engine or a follower's forwarder.
 
-use jonquil_mempool::FairQueue;
+use jonquil_submission::FairQueue;
 use jonquil_types::Transaction;
 use tokio::sync::oneshot;
 

@@ -48,7 +48,7 @@ pub use backend::*;
 pub use blocks::begin_archive_read;
 pub use call_queue::{CallQueue, QueuedCall, SUBMISSION_OVERHEAD_BYTES};
 pub use feed::Feed;
-pub use jonquil_mempool::Inserted;
+pub use jonquil_submission::Inserted;
 pub use overload::build_runtime;
 pub use process::enable_background_priority;
 pub use quota::{RpcLimits, count_reserved_descriptors};

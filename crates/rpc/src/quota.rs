@@ -198,9 +198,9 @@ impl ClientQuota {
     }
 
     /// An exempt address may be a proxy, so each of its connections has its own share of the submission queues.
-    pub fn identify_submitter(&self, connection_id: u64) -> jonquil_mempool::ClientId {
+    pub fn identify_submitter(&self, connection_id: u64) -> jonquil_submission::ClientId {
         let connection_number = if self.is_exempt() { connection_id as u32 } else { 0 };
-        jonquil_mempool::ClientId { address_hash: self.id as u32, connection_number }
+        jonquil_submission::ClientId { address_hash: self.id as u32, connection_number }
     }
 
     fn count_refusal(&self) {

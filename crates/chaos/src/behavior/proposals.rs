@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_engine::Message;
-use jonquil_propagation::{AnnouncedIds, Announcement, PropagationMessage, ShardSet, ShortIdScheme};
+use jonquil_propagation::{Announcement, PropagationMessage, ShardSet, ShortIdScheme};
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
 use jonquil_types::{Ballot, BlockId, BlockPosition, Proposal, Round, Vote, encode_value};
 use rand::RngExt;
@@ -216,10 +216,7 @@ impl ByzantineEngine {
         let time = draft.position.time;
         draft.transactions.extend([self.grind_transaction(time), self.generate_transaction(time)]);
         let mut forgery = self.build_forgery(draft);
-        let Announcement { ids: AnnouncedIds::Short(scheme, short_ids), .. } = &mut forgery.announcement
-        else {
-            return forgery;
-        };
+        let Announcement { scheme, short_ids, .. } = &mut forgery.announcement;
         match (behavior, self.rng.random_range(0..3)) {
             // Several pending transactions match each short ID.
             (Behavior::StuffedPrefix, _) | (_, 0) => {

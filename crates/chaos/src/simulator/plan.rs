@@ -248,11 +248,10 @@ fn draw_roles(count: usize, faults: &[Fault], options: &RunOptions, rng: &mut Ch
 
 fn draw_engine_config(faults: &[Fault], options: &RunOptions, rng: &mut ChaCha8Rng) -> EngineConfig {
     let mut config = EngineConfig::default();
-    config.consensus.pipelining = rng.random_ratio(7, 8);
+    // The unused draws keep the rest of the plan of each recorded seed.
+    _ = rng.random_ratio(7, 8);
     config.sync.snapshot_threshold = Some(choose_item(rng, &[2, 4, 8, 1024]));
-    config.propagation.announce_full_ids = rng.random_ratio(1, 16);
-    config.propagation.repair_from_proposer_only = rng.random_ratio(1, 16);
-    config.propagation.skip_fragment_broadcast = rng.random_ratio(1, 8);
+    _ = [16, 16, 8].map(|denominator| rng.random_ratio(1, denominator));
     if faults.contains(&Fault::NarrowShortIds) {
         config.mempool.prefix_bits = rng.random_range(1..=3);
         config.propagation.short_id_keyed_bits = rng.random_range(0..=2);

@@ -19,11 +19,11 @@ fn find_valid_child(pipeline: &BlockPipeline, key: BlockKey, parent_id: BlockId)
 
 impl Consensus {
     /// Returns the undecided blocks, from a child of the tip upward, on which this validator may build or vote.
-    pub(super) fn list_branch(&self, Parts { context, pipeline, .. }: &Parts) -> Vec<Arc<Block>> {
+    pub(super) fn list_branch(&self, Parts { pipeline, .. }: &Parts) -> Vec<Arc<Block>> {
         let mut branch: Vec<Arc<Block>> = Vec::new();
         // A vote above the bound of a rollback would tell an operator too early that this validator counts again.
         let is_bounded = self.current.height <= self.signer.get_state().vote_bound;
-        if is_bounded || !self.current.machine.is_started() || !context.config.consensus.pipelining {
+        if is_bounded || !self.current.machine.is_started() {
             return branch;
         }
         for state in self.iter_heights().take(self.later.len()) {

@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
-use jonquil_mempool::{ClientId, NextItem};
+use jonquil_submission::{ClientId, NextItem};
 use jonquil_types::Address;
 
 use super::ticket::Submission;

@@ -16,7 +16,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use jonquil_gossip::{Delivery, Gossip, GossipAction, GossipMessage, Membership, ProposalSlot};
-use jonquil_mempool::{ClientId, FairQueue, Mempool, PostDatedShares};
+use jonquil_mempool::Mempool;
+use jonquil_submission::{ClientId, FairQueue, PostDatedShares};
 use jonquil_types::{
     Address, Counters, Height, MonotonicTime, SigningKey, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,

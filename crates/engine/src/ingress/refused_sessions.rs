@@ -2,7 +2,8 @@
 //! accepted, so they take neither credit nor a signature check.
 
 use foldhash::HashMap;
-use jonquil_mempool::{ClientId, Mempool};
+use jonquil_mempool::Mempool;
+use jonquil_submission::ClientId;
 use jonquil_types::{NonceKey, Timestamp, Transaction};
 
 /// At this size the table is cleared. A forgotten session costs only the signature checks.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_mempool::ClientId;
+use jonquil_submission::ClientId;
 use jonquil_types::{MonotonicTime, TokenBucket, Transaction, TransactionId, VerifiedTransaction};
 
 use super::ticket::Ticket;

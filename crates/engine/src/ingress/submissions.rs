@@ -31,7 +31,7 @@ impl Ingress {
     pub(crate) fn handle_submission(
         &mut self,
         token: u64,
-        Submitter { client, forwarded_clients, wait_time, predecessors }: Submitter,
+        Submitter { client, forwarded_clients, wait_time }: Submitter,
         transactions: Vec<Transaction>,
         conditions: &Conditions,
         context: &mut Context,
@@ -49,14 +49,13 @@ impl Ingress {
                 self.mempool.prefetch_lookups(items.as_slice());
             }
             let Some(transaction) = items.next() else { break };
-            let predecessor = predecessors.get(index).copied().flatten();
+
             let ticket = Ticket {
                 call_number,
                 index,
                 charge: self.mempool.compute_charge(&transaction),
                 client: forwarded_clients.get(index).copied().unwrap_or(client),
                 credit_kind: CreditKind::default(),
-                predecessor,
                 follows_dependent: std::mem::take(&mut follows_dependent),
             };
             let known_result = self.mempool.find_known_result(&transaction).filter(|result| {
@@ -64,7 +63,7 @@ impl Ingress {
             });
             // A resend adds no work for the other validators, and must learn its status even in an overload.
             if let Some(result) = known_result.filter(|result| result.is_err() || !ticket.follows_dependent) {
-                self.mempool.accept_resend(&transaction, predecessor);
+                self.mempool.accept_resend(&transaction);
                 self.record_resend(&transaction, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else if transaction.is_skip() {
@@ -338,15 +337,9 @@ impl Ingress {
             self.insert_dependents(&mut tickets, &mut transactions, &mut funding.items);
         }
         transactions.iter().for_each(|transaction| transaction.prefetch_id());
-        let predecessors: Vec<_> = tickets.iter().map(|ticket| ticket.predecessor).collect();
+
         let (origin, now) = (super::get_origin(context.get_own_index(), context), context.now);
-        let results = self.mempool.insert_submissions(
-            transactions.clone(),
-            &predecessors,
-            funding.as_ref(),
-            origin,
-            now,
-        );
+        let results = self.mempool.insert_submissions(transactions.clone(), funding.as_ref(), origin, now);
         // The sessions whose last published transaction is a dependent.
         let mut open_sessions = HashSet::default();
         for ((ticket, transaction), result) in tickets.into_iter().zip(transactions).zip(results) {

@@ -1,11 +1,12 @@
 //! A client's transaction on its way into the pool.
 
-use jonquil_mempool::{Charge, ClientId};
-use jonquil_types::{MonotonicTime, PredecessorId, Transaction};
+use jonquil_mempool::Charge;
+use jonquil_submission::ClientId;
+use jonquil_types::{MonotonicTime, Transaction};
 
 use super::holdings::CreditKind;
 
-/// Identifies the result that a submission is waiting for, what it is charged, and what must precede it.
+/// Identifies the result that a submission is waiting for, and what it is charged.
 #[derive(Clone, Copy)]
 pub(super) struct Ticket {
     pub(super) call_number: u64,
@@ -13,7 +14,7 @@ pub(super) struct Ticket {
     pub(super) client: ClientId,
     pub(super) charge: Charge,
     pub(super) credit_kind: CreditKind,
-    pub(super) predecessor: Option<PredecessorId>,
+
     /// The previous transaction of the call is its predecessor, and may need its fee.
     pub(super) follows_dependent: bool,
 }

@@ -19,9 +19,7 @@ impl BlockPipeline {
     /// they commit. Only a validator does that, within one window of its present epoch.
     fn list_decided_parents(&self, context: &Context) -> Vec<BlockKey> {
         let next_height = self.get_next_height();
-        let is_enabled = self.is_participating(context)
-            && context.config.consensus.pipelining
-            && !context.is_retired_height(next_height);
+        let is_enabled = self.is_participating(context) && !context.is_retired_height(next_height);
         let heights =
             (0..context.height_window - 1).filter(|_| is_enabled).map(|offset| next_height + offset);
         let keys = heights.map_while(|height| Some(self.decisions.get(&height)?.key));

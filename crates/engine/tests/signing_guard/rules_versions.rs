@@ -2,7 +2,7 @@
 
 use jonquil_consensus::Rotation;
 use jonquil_engine::Message;
-use jonquil_propagation::{AnnouncedIds, Announcement, ErasureCode, PropagationMessage, ShardSet};
+use jonquil_propagation::{Announcement, ErasureCode, PropagationMessage, ShardSet};
 use jonquil_types::testing::{build_added_validator, derive_validator_key};
 use jonquil_types::*;
 
@@ -26,8 +26,9 @@ fn deliver_child(mut node: Node, metadata: BlockMetadata) -> (Node, BlockId) {
     let position = BlockPosition { height, round, proposer, parent_id, time: Timestamp(2) };
     let block = Block::new(position, metadata.clone(), Vec::new());
     let (header, block_id) = (block.get_header().clone(), block.get_id());
-    let ids = AnnouncedIds::Full(Vec::new());
-    let payload = encode_value(&Announcement { header, metadata, ids, fragment_hashes: Vec::new() });
+    let (scheme, short_ids) = Default::default();
+    let payload =
+        encode_value(&Announcement { header, metadata, scheme, short_ids, fragment_hashes: Vec::new() });
     let code = ErasureCode::new(&Topology::new(&node.genesis.validators));
     let shards = ShardSet::new(code.encode_payload(&payload));
     let announcement = shards.build_commitment(&payload);

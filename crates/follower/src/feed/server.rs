@@ -10,8 +10,8 @@ use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use jonquil_dial::{InboundTasks, bind_listener};
 use jonquil_engine::{MAX_PENDING_SYNC_REQUESTS, SyncRequest, SyncResponse, Verifier};
-use jonquil_mempool::ClientId;
 use jonquil_rpc::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
+use jonquil_submission::ClientId;
 use jonquil_types::metrics::FeedMetrics;
 use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
 use jonquil_workers::{ArchivedPageServer, ServingWorker};
@@ -22,7 +22,7 @@ use tokio::time::{Instant, interval, sleep};
 use super::pages::send_page_fragments;
 use super::{Publisher, Subject};
 use crate::wire::{
-    FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, OrderedTransaction, Reply, Request,
+    ForwardedTransaction, FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Reply, Request,
     is_page_request, open_connection,
 };
 use crate::{FeedConfig, ReadBarrier, ReadProbe, ReadProof, Upstreams};
@@ -413,10 +413,9 @@ async fn read_requests(
 fn submit_batch(
     backend: &dyn Backend,
     client: ClientId,
-    transactions: Vec<OrderedTransaction>,
+    transactions: Vec<ForwardedTransaction>,
 ) -> Result<PendingAdmission> {
-    let (transactions, predecessors, forwarded_clients): (Vec<Transaction>, _, _) =
-        transactions.into_iter().collect();
+    let (transactions, forwarded_clients): (Vec<Transaction>, _) = transactions.into_iter().collect();
     let count = transactions.len();
     ensure!(
         count <= MAX_BATCH_TRANSACTIONS,
@@ -427,7 +426,7 @@ fn submit_batch(
     match Refusal::from_phase(backend.get_phase()) {
         None => backend.submit_with_source(
             SubmissionSource::Feed,
-            CallArrival { client, forwarded_clients, received_at: None, predecessors },
+            CallArrival { client, forwarded_clients, received_at: None },
             transactions,
             reply,
         ),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_mempool::{AdmissionError, ClientId};
 use jonquil_rpc::{Admission, Inserted, Refusal, RefusalMeaning};
+use jonquil_submission::{AdmissionError, ClientId};
 use jonquil_types::Height;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;

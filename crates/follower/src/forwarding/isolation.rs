@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_mempool::ClientId;
 use jonquil_rpc::{Admission, QueuedCall, Refusal};
+use jonquil_submission::ClientId;
 use jonquil_types::{CachingVerifier, Transaction, VerifiedTransaction};
 use tokio::time::Instant;
 

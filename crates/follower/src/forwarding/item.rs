@@ -2,18 +2,18 @@
 //! and resent together, and share the successor's result.
 
 use jonquil_exchange::decode_payload;
-use jonquil_mempool::ClientId;
 use jonquil_rpc::SUBMISSION_OVERHEAD_BYTES;
-use jonquil_types::{PredecessorId, Timestamp, Transaction, TransactionId};
+use jonquil_submission::ClientId;
+use jonquil_types::{Timestamp, Transaction, TransactionId};
 
-use crate::wire::OrderedTransaction;
+use crate::wire::ForwardedTransaction;
 
 /// A transaction with what its submitter has attached. The signatures are verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Item {
     pub transaction: Transaction,
     pub client: ClientId,
-    pub predecessor: Option<PredecessorId>,
+
     pub skip: Option<Transaction>,
     /// In a resend, copies of the unconfirmed removals directly before it, with their skips. They may lack the fee.
     pub removals: Vec<Transaction>,
@@ -21,7 +21,7 @@ pub(super) struct Item {
 
 /// The IDs of an item's members. The attachments decide the result, so a submission must not share the delivery of
 /// one with other attachments.
-pub(super) type DeliveryKey = (TransactionId, Option<PredecessorId>, Option<TransactionId>);
+pub(super) type DeliveryKey = (TransactionId, Option<TransactionId>);
 
 fn get_charged_size(transaction: &Transaction) -> usize {
     transaction.get_size() + SUBMISSION_OVERHEAD_BYTES
@@ -29,13 +29,13 @@ fn get_charged_size(transaction: &Transaction) -> usize {
 
 impl From<Transaction> for Item {
     fn from(transaction: Transaction) -> Self {
-        Self { transaction, client: ClientId::default(), predecessor: None, skip: None, removals: Vec::new() }
+        Self { transaction, client: ClientId::default(), skip: None, removals: Vec::new() }
     }
 }
 
 impl Item {
     pub fn get_key(&self) -> DeliveryKey {
-        (self.transaction.get_id(), self.predecessor, self.skip.as_ref().map(Transaction::get_id))
+        (self.transaction.get_id(), self.skip.as_ref().map(Transaction::get_id))
     }
 
     pub fn get_charged_size(&self) -> usize {
@@ -61,11 +61,11 @@ impl Item {
 
     /// Whether an honest upstream can answer `PredecessorMissing`.
     pub fn has_predecessor(&self) -> bool {
-        self.predecessor.is_some() || self.get_required_floor().is_some()
+        self.get_required_floor().is_some()
     }
 
-    pub fn iter_wire_items(&self) -> impl Iterator<Item = OrderedTransaction> {
-        let dependents = self.removals.iter().chain(&self.skip).map(|it| (it.clone(), None, self.client));
-        dependents.chain([(self.transaction.clone(), self.predecessor, self.client)])
+    pub fn iter_wire_items(&self) -> impl Iterator<Item = ForwardedTransaction> {
+        let dependents = self.removals.iter().chain(&self.skip).map(|it| (it.clone(), self.client));
+        dependents.chain([(self.transaction.clone(), self.client)])
     }
 }

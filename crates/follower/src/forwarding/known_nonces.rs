@@ -51,10 +51,7 @@ impl KnownNonces {
 
     /// Returns the unconfirmed transaction that an upstream needs before it accepts `item`.
     pub fn find_predecessor(&self, item: &Item) -> Option<TransactionId> {
-        let key = match item.predecessor {
-            Some(named) => (NonceKey::from_nonce(item.transaction.get_signer(), named.nonce), None),
-            None => (item.transaction.get_nonce_key(), Some(item.get_required_floor()?)),
-        };
+        let key = (item.transaction.get_nonce_key(), Some(item.get_required_floor()?));
         self.unconfirmed_counts.get(&key).map(|(_, id)| *id)
     }
 

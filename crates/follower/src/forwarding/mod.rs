@@ -270,15 +270,9 @@ impl Forwarder {
                     }
                     (Some(transaction), _) => {
                         let (arrival, index) = (&submission.arrival, results.len());
-                        let predecessor = arrival.predecessors.get(index).copied().flatten();
+
                         let client = arrival.forwarded_clients.get(index).copied().unwrap_or(arrival.client);
-                        let item = Item {
-                            transaction,
-                            client,
-                            predecessor,
-                            skip: skip.take(),
-                            removals: Vec::new(),
-                        };
+                        let item = Item { transaction, client, skip: skip.take(), removals: Vec::new() };
                         self.forward_item(item, submission.source, &mut batch, now)
                     }
                 };

@@ -19,7 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use super::tests::build_connected_forwarder;
 use super::*;
 use crate::upstream::testing::TestSession;
-use crate::wire::OrderedTransaction;
+use crate::wire::ForwardedTransaction;
 
 const STEP: u64 = 5;
 const BLOCK_INTERVAL: u64 = 100;
@@ -52,7 +52,7 @@ enum Mode {
 }
 
 struct Request {
-    transactions: Vec<OrderedTransaction>,
+    transactions: Vec<ForwardedTransaction>,
     reply: oneshot::Sender<Admission>,
 }
 

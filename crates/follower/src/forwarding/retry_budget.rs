@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_mempool::ClientId;
+use jonquil_submission::ClientId;
 use jonquil_types::TokenBucket;
 use tokio::time::Instant;
 

@@ -1,12 +1,10 @@
 use std::cell::Cell;
 
 use jonquil_exchange::{Operation, Payload};
-use jonquil_mempool::ClientId;
 use jonquil_rpc::CallArrival;
+use jonquil_submission::ClientId;
 use jonquil_types::testing::{build_genesis, derive_account_key, sign_session_transaction, sign_transaction};
-use jonquil_types::{
-    BlockPosition, ChainId, Hash, PredecessorId, SessionPosition, Transaction, ValidityWindow,
-};
+use jonquil_types::{BlockPosition, ChainId, Hash, SessionPosition, Transaction, ValidityWindow};
 
 use super::*;
 use crate::upstream::testing::TestSession;
@@ -31,15 +29,10 @@ impl Forwarder {
         &mut self,
         source: SubmissionSource,
         transactions: Vec<Transaction>,
-        predecessors: Vec<Option<PredecessorId>>,
+
         reply: oneshot::Sender<Admission>,
     ) {
-        self.queue.queue_submission(
-            source,
-            CallArrival { predecessors, ..CallArrival::default() },
-            transactions,
-            reply,
-        );
+        self.queue.queue_submission(source, CallArrival::default(), transactions, reply);
         self.forward_batch(self.queue.take_batch(0).now_or_never().unwrap());
     }
 }
@@ -78,7 +71,7 @@ async fn the_upstream_learns_the_client_of_each_transaction() {
             transactions,
             oneshot::channel().0,
         )]);
-        assert_eq!(session.take_submission().unwrap().0[0].2, expected);
+        assert_eq!(session.take_submission().unwrap().0[0].1, expected);
     }
 }
 
@@ -92,7 +85,7 @@ async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
         let (mut batches, mut replies) = (Vec::new(), Vec::new());
         for source in [SubmissionSource::Client, SubmissionSource::Client, SubmissionSource::Feed] {
             let (sender, receiver) = oneshot::channel();
-            forwarder.forward_transactions(source, vec![transaction.clone()], Vec::new(), sender);
+            forwarder.forward_transactions(source, vec![transaction.clone()], sender);
             batches.push(forwarder.deliveries.next().await.unwrap());
             replies.push(receiver);
         }
@@ -117,7 +110,7 @@ async fn a_duplicate_from_the_feed_shares_the_result_of_a_first_attempt() {
     let (mut forwarder, transaction) = (build_forwarder(), sign_current_transaction());
     let (sender, mut receiver) = oneshot::channel();
     for sender in [oneshot::channel().0, sender] {
-        forwarder.forward_transactions(SubmissionSource::Feed, vec![transaction.clone()], Vec::new(), sender);
+        forwarder.forward_transactions(SubmissionSource::Feed, vec![transaction.clone()], sender);
     }
     while let Some((batch, mut delivery)) = forwarder.deliveries.next().await {
         delivery.results.fill(Ok((0, Inserted::New)));
@@ -151,33 +144,26 @@ async fn new_batches_go_to_another_upstream_only_after_the_open_ones() {
     let mut forwarder = build_forwarder();
     assert!(forwarder.select_upstream(Some(0)));
     let transactions = vec![sign_current_transaction()];
-    forwarder.forward_transactions(SubmissionSource::Client, transactions, Vec::new(), oneshot::channel().0);
+    forwarder.forward_transactions(SubmissionSource::Client, transactions, oneshot::channel().0);
     assert!(forwarder.select_upstream(Some(0)) && !forwarder.select_upstream(Some(1)));
     let (batch, delivery) = forwarder.deliveries.next().await.unwrap();
     forwarder.complete_batch(batch, delivery);
     assert!(forwarder.select_upstream(Some(1)));
 }
 
-/// Returns the receiver of the answer. Each transaction has the nonce and the named predecessor of one of `items`.
-fn submit_nonces(forwarder: &mut Forwarder, items: &[(u64, Option<u64>)]) -> oneshot::Receiver<Admission> {
-    let sign_nonce =
-        |item: &(u64, _)| sign_transaction(ChainId::default(), 0, item.0, Timestamp(1 << 40), b"");
-    let (transactions, predecessors) =
-        items.iter().map(|item| (sign_nonce(item), item.1.map(PredecessorId::from_nonce))).unzip();
+/// Returns the receiver of the answer.
+fn submit_nonces(forwarder: &mut Forwarder, nonces: &[u64]) -> oneshot::Receiver<Admission> {
+    let sign_nonce = |nonce: &u64| sign_transaction(ChainId::default(), 0, *nonce, Timestamp(1 << 40), b"");
+    let transactions = nonces.iter().map(sign_nonce).collect();
     let (sender, receiver) = oneshot::channel();
-    forwarder.forward_transactions(SubmissionSource::Client, transactions, predecessors, sender);
+    forwarder.forward_transactions(SubmissionSource::Client, transactions, sender);
     receiver
 }
 
-/// Answers the oldest open batch as upstream 0, and returns the nonces and predecessors in it.
-async fn answer_batch(
-    forwarder: &mut Forwarder,
-    results: &[Result<Inserted, Refusal>],
-) -> Vec<(u64, Option<u64>)> {
+/// Answers the oldest open batch as upstream 0, and returns the nonces in it.
+async fn answer_batch(forwarder: &mut Forwarder, results: &[Result<Inserted, Refusal>]) -> Vec<u64> {
     let (batch, mut delivery) = forwarder.deliveries.next().await.unwrap();
-    let items = Vec::from_iter(
-        batch.items.iter().map(|item| (item.transaction.get_nonce(), item.predecessor.map(|it| it.nonce))),
-    );
+    let items = Vec::from_iter(batch.items.iter().map(|item| item.transaction.get_nonce()));
     assert_eq!(items.len(), results.len(), "{items:?}");
     delivery.results = results.iter().map(|result| result.map(|inserted| (0, inserted))).collect();
     forwarder.complete_batch(batch, delivery);
@@ -191,44 +177,21 @@ const MISSING: Result<Inserted, Refusal> = Err(Refusal::Refused(AdmissionError::
 #[tokio::test]
 async fn a_new_upstream_gets_the_unconfirmed_transactions_before_new_ones() {
     let mut forwarder = build_forwarder();
-    submit_nonces(&mut forwarder, &[(5, None), (3, None)]);
+    submit_nonces(&mut forwarder, &[5, 3]);
     answer_batch(&mut forwarder, &[ACCEPTED; 2]).await;
     assert!(forwarder.select_upstream(Some(1)));
-    submit_nonces(&mut forwarder, &[(4, None)]);
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED; 2]).await, [(5, None), (3, None)]);
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(4, None)]);
-}
-
-#[tokio::test]
-async fn a_named_predecessor_is_passed_on_and_may_be_submitted_after_its_successor() {
-    let mut forwarder = build_forwarder();
-    let mut reply = submit_nonces(&mut forwarder, &[(1, Some(0))]);
-    submit_nonces(&mut forwarder, &[(0, None)]);
-    assert_eq!(answer_batch(&mut forwarder, &[MISSING]).await, [(1, Some(0))]);
-    assert_eq!(reply.try_recv().unwrap().results, [MISSING]);
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
-}
-
-#[tokio::test]
-async fn a_false_predecessor_decides_neither_another_submission_nor_a_resend() {
-    let mut forwarder = build_forwarder();
-    let mut replies = [Some(9), None].map(|predecessor| submit_nonces(&mut forwarder, &[(0, predecessor)]));
-    assert_eq!(answer_batch(&mut forwarder, &[MISSING]).await, [(0, Some(9))]);
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
-    assert_eq!(replies.each_mut().map(|reply| reply.try_recv().unwrap().results), [[MISSING], [ACCEPTED]]);
-    submit_nonces(&mut forwarder, &[(0, Some(9))]);
-    answer_batch(&mut forwarder, &[Ok(Inserted::AlreadyPending)]).await;
-    assert!(forwarder.select_upstream(Some(1)));
-    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
+    submit_nonces(&mut forwarder, &[4]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED; 2]).await, [5, 3]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [4]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_pending_transaction_is_resent_without_its_named_predecessor() {
+async fn a_pending_transaction_is_resent_to_a_silent_upstream() {
     let mut forwarder = Forwarder { read_clock: || SESSION_START, ..build_connected_forwarder(1) };
     let mut silent_session = forwarder.dispatcher.upstreams.connect_test_session(0);
-    let mut reply = submit_nonces(&mut forwarder, &[(1, Some(0))]);
+    let mut reply = submit_nonces(&mut forwarder, &[1]);
     let (sent, _unanswered) = silent_session.take_submission().unwrap();
-    assert_eq!(sent[0].1, Some(PredecessorId::from_nonce(0)));
+
     let (batch, delivery) = forwarder.deliveries.next().await.unwrap();
     forwarder.complete_batch(batch, delivery);
     forwarder.replies.next().await;
@@ -237,7 +200,7 @@ async fn a_pending_transaction_is_resent_without_its_named_predecessor() {
     forwarder.read_clock = || SESSION_START + Duration::from_secs(1);
     (0..4).for_each(|_| commit_transactions(&mut forwarder, &[]));
     let resent = silent_session.take_submission().unwrap().0;
-    assert_eq!((&resent[0].0, resent[0].1), (&sent[0].0, None));
+    assert_eq!(resent, sent);
 }
 
 #[tokio::test]
@@ -248,14 +211,9 @@ async fn a_refusal_for_a_nonce_is_final_only_if_this_node_has_seen_another_trans
         let [committed, pending] =
             [0, 1].map(|nonce| sign_transaction(ChainId::default(), 0, nonce, Timestamp(1), b""));
         forwarder.handle_commit(&Block::new(Default::default(), Default::default(), vec![committed]));
-        forwarder.forward_transactions(
-            SubmissionSource::Client,
-            vec![pending],
-            Vec::new(),
-            oneshot::channel().0,
-        );
+        forwarder.forward_transactions(SubmissionSource::Client, vec![pending], oneshot::channel().0);
         answer_batch(&mut forwarder, &[ACCEPTED]).await;
-        let mut reply = submit_nonces(&mut forwarder, &[(0, None), (1, None), (2, None), (3, None)]);
+        let mut reply = submit_nonces(&mut forwarder, &[0, 1, 2, 3]);
         answer_batch(&mut forwarder, &[claim, claim, claim, NotYetValid].map(|error| Err(error.into())))
             .await;
         let expected = [NonceUsed.into(), NonceConflict.into(), NonceUnverified.into(), Refusal::NodeBehind];
@@ -264,12 +222,12 @@ async fn a_refusal_for_a_nonce_is_final_only_if_this_node_has_seen_another_trans
 }
 
 #[tokio::test]
-async fn an_upstream_is_not_suspended_for_lack_of_a_named_predecessor() {
+async fn an_upstream_is_not_suspended_for_lack_of_a_predecessor() {
     for (predecessor, expected_order) in [(Some(0), [0, 1]), (None, [1, 0])] {
         let mut forwarder = build_connected_forwarder(2);
         let upstreams = forwarder.dispatcher.upstreams.clone();
         let sessions = [0, 1].map(|index| upstreams.connect_test_session(index));
-        submit_nonces(&mut forwarder, &[(1, predecessor)]);
+        submit_transactions(&mut forwarder, &[sign_in_session(1, predecessor, b"cancel")]);
         for (mut session, result) in sessions.into_iter().zip([MISSING, ACCEPTED]) {
             let reply = session.take_submission().unwrap().1;
             reply.send(Admission { height: Height(0), results: vec![result] }).unwrap();
@@ -295,7 +253,7 @@ fn submit_transactions(
     transactions: &[Transaction],
 ) -> oneshot::Receiver<Admission> {
     let (sender, receiver) = oneshot::channel();
-    forwarder.forward_transactions(SubmissionSource::Client, transactions.to_vec(), Vec::new(), sender);
+    forwarder.forward_transactions(SubmissionSource::Client, transactions.to_vec(), sender);
     receiver
 }
 
@@ -410,12 +368,14 @@ async fn an_upstream_is_not_suspended_for_a_superseded_or_blocked_transaction() 
 }
 
 /// Returns the nonce and the client of each resend of the transactions 1 to 3, each of which had its own client.
-fn list_resends_of_several_clients(accounts: [u64; 3]) -> Vec<(u64, jonquil_mempool::ClientId)> {
+fn list_resends_of_several_clients(accounts: [u64; 3]) -> Vec<(u64, jonquil_submission::ClientId)> {
     let mut set = UnconfirmedSet::new(2);
     for (nonce, account) in (1..).zip(accounts) {
         let transaction = sign_transaction(ChainId::default(), account, nonce, SESSION_START, b"");
-        let item =
-            Item { client: jonquil_mempool::ClientId::from_address_hash(nonce as u32), ..transaction.into() };
+        let item = Item {
+            client: jonquil_submission::ClientId::from_address_hash(nonce as u32),
+            ..transaction.into()
+        };
         set.begin_delivery(&item, SESSION_START);
         set.end_delivery(item, Some(0), Height(1), SESSION_START);
     }
@@ -511,8 +471,11 @@ async fn only_retries_that_fail_are_limited() {
         let mut forwarder = build_connected_forwarder(3);
         let (mut sessions, mut retry_count) = (connect_sessions(&forwarder), 0);
         for first_nonce in (0..2000).step_by(50) {
-            let items = Vec::from_iter((first_nonce..first_nonce + 50).map(|nonce| (nonce, Some(u64::MAX))));
-            let mut reply = submit_nonces(&mut forwarder, &items);
+            let items = Vec::from_iter(
+                (first_nonce..first_nonce + 50)
+                    .map(|nonce| sign_in_session(2 * nonce + 1, Some(2 * nonce), b"order")),
+            );
+            let mut reply = submit_transactions(&mut forwarder, &items);
             // Each faulty upstream accepts one transaction of the batch, and so is not suspended.
             answer_attempts(&mut forwarder, &mut sessions, Height(0), |index, transaction| {
                 retry_count += usize::from(index > 0);
@@ -531,16 +494,14 @@ async fn only_retries_that_fail_are_limited() {
     }
 }
 
-/// The transaction names a predecessor.
 fn submit_as_client(
     forwarder: &mut Forwarder,
     address_hash: u32,
     transaction: Transaction,
 ) -> oneshot::Receiver<Admission> {
-    let (client, predecessors) =
-        (ClientId::from_address_hash(address_hash), vec![Some(PredecessorId::from_nonce(u64::MAX))]);
+    let client = ClientId::from_address_hash(address_hash);
     let (arrival, (sender, receiver)) =
-        (CallArrival { client, predecessors, ..CallArrival::default() }, oneshot::channel());
+        (CallArrival { client, ..CallArrival::default() }, oneshot::channel());
     forwarder.forward_batch(vec![QueuedCall::new(
         SubmissionSource::Client,
         arrival,
@@ -629,10 +590,14 @@ async fn flood_that_all_upstreams_refuse_leaves_retries_to_a_valid_transaction()
         let mut forwarder = build_connected_forwarder(2);
         let mut sessions = connect_sessions(&forwarder);
         let decide_result = |index: usize, transaction: &Transaction| {
-            if index == 1 && transaction.get_nonce() == flood_count { ACCEPTED } else { MISSING }
+            if index == 1 && transaction.get_window().valid_from.0 == SESSION_START.0 + 2 * flood_count + 1 {
+                ACCEPTED
+            } else {
+                MISSING
+            }
         };
         for nonce in 0..=flood_count {
-            let transaction = sign_transaction(ChainId::default(), 0, nonce, Timestamp(1 << 40), b"");
+            let transaction = sign_in_session(2 * nonce + 1, Some(2 * nonce), b"order");
             let mut reply = submit_as_client(&mut forwarder, u32::from(nonce == flood_count), transaction);
             answer_attempts(&mut forwarder, &mut sessions, Height(0), decide_result).await;
             let is_refused = nonce == flood_count && reply.try_recv().unwrap().results != [ACCEPTED];
@@ -664,7 +629,7 @@ async fn an_unpaid_removal_goes_to_the_next_upstream_with_its_successor() {
         let mut forwarder = build_connected_forwarder(2);
         let mut sessions = [0, 1].map(|index| forwarder.dispatcher.upstreams.connect_test_session(index));
         let (source, reply) = (SubmissionSource::HoldingClient, oneshot::channel().0);
-        forwarder.forward_transactions(source, transactions.to_vec(), Vec::new(), reply);
+        forwarder.forward_transactions(source, transactions.to_vec(), reply);
         let (_, sender) = sessions[0].take_submission().unwrap();
         sender.send(Admission { height: Height(0), results: results.to_vec() }).unwrap();
         assert!(forwarder.deliveries.next().now_or_never().is_none(), "{results:?}");

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_mempool::{ClientId, PostDatedShares};
+use jonquil_submission::{ClientId, PostDatedShares};
 use jonquil_types::{Address, Backoff, Block, Height, Timestamp, TransactionId, is_within_dependent_limits};
 
 use super::item::{DeliveryKey, Item};
@@ -37,8 +37,7 @@ pub(super) enum Tracking {
 }
 
 struct Entry {
-    /// The first accepted delivery, or a later one whose skip has lowered the required floor. Once accepted, it names no
-    /// predecessor: its client has heard `pending`, and an expired or invalid one would get every resend refused.
+    /// The first accepted delivery, or a later one whose skip has lowered the required floor.
     /// Its client is that in `UnconfirmedSet::signer_clients`.
     item: Item,
     /// The position in the order of submission.
@@ -83,7 +82,7 @@ pub(super) struct UnconfirmedSet {
 }
 
 fn is_in_delivery(deliveries: &BTreeSet<DeliveryKey>, id: TransactionId) -> bool {
-    deliveries.range((id, None, None)..).next().is_some_and(|key| key.0 == id)
+    deliveries.range((id, None)..).next().is_some_and(|key| key.0 == id)
 }
 
 impl UnconfirmedSet {
@@ -163,7 +162,7 @@ impl UnconfirmedSet {
         if entry.upstream.is_none() || has_new_skip {
             let byte_count = &mut self.byte_counts[usize::from(entry.is_post_dated)];
             *byte_count = *byte_count + item.get_charged_size() - entry.item.get_charged_size();
-            entry.item = Item { predecessor: None, client, ..item };
+            entry.item = Item { client, ..item };
         }
         entry.upstream = upstream.or(entry.upstream);
         upstream.inspect(|upstream| entry.ranks.record_acceptance(*upstream));

@@ -26,7 +26,7 @@ use tokio::time::Instant;
 
 use self::routes::RouteSet;
 pub use self::verification::check_trusted_checkpoint;
-use crate::wire::OrderedTransaction;
+use crate::wire::ForwardedTransaction;
 use crate::{ReadBarrier, ReadProbe};
 
 /// Capacity of the queue of events, and of the pushes of one session.
@@ -76,7 +76,7 @@ enum Command {
     PushBodies(bool),
     ReadProbe(ReadProbe),
     Sync(SyncRequest, oneshot::Sender<SyncResponse>),
-    Submit(Vec<OrderedTransaction>, oneshot::Sender<Admission>),
+    Submit(Vec<ForwardedTransaction>, oneshot::Sender<Admission>),
     /// Ends the session, because the upstream sent something that no honest node sends.
     Reject(Error),
 }
@@ -199,7 +199,7 @@ impl Upstreams {
     pub(crate) fn send_transactions(
         &self,
         index: usize,
-        transactions: Vec<OrderedTransaction>,
+        transactions: Vec<ForwardedTransaction>,
     ) -> Option<oneshot::Receiver<Admission>> {
         let (sender, receiver) = oneshot::channel();
         self.members[index]

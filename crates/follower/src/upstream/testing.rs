@@ -38,7 +38,7 @@ impl Upstreams {
 }
 
 impl TestSession {
-    pub fn take_submission(&mut self) -> Option<(Vec<OrderedTransaction>, oneshot::Sender<Admission>)> {
+    pub fn take_submission(&mut self) -> Option<(Vec<ForwardedTransaction>, oneshot::Sender<Admission>)> {
         let Command::Submit(transactions, reply) = self.0.try_recv().ok()? else { return None };
         Some((transactions, reply))
     }

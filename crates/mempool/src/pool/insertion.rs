@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_types::{
-    Funding, Height, Now, PredecessorId, Transaction, ValidatorIndex, ValidityWindow, VerifiedTransaction,
-};
+use jonquil_types::{Funding, Height, Now, Transaction, ValidatorIndex, ValidityWindow, VerifiedTransaction};
 
 use super::containers::Slot;
 use super::entry::{Acceptance, Entry, Location, get_id_head};
@@ -27,7 +25,7 @@ pub(super) const POST_DATING_MARGIN: Duration = Duration::from_millis(500);
 pub(super) struct Requirements<'a> {
     /// Without it, the fee is left to audits and to the check of own blocks.
     pub funding: Option<&'a Funding>,
-    pub predecessor: Option<PredecessorId>,
+
     /// The `after` of the transaction must be committed or pending. Gossip may have a gap.
     pub refuses_gap: bool,
     /// The caller has checked [`Mempool::has_gossip_space`], so only a post-dated transaction is refused for space.
@@ -51,7 +49,7 @@ impl Mempool {
     pub(super) fn build_entry(
         &mut self,
         transaction: VerifiedTransaction,
-        Requirements { funding, predecessor, refuses_gap, is_space_checked }: Requirements<'_>,
+        Requirements { funding, refuses_gap, is_space_checked }: Requirements<'_>,
         origin: ValidatorIndex,
         now: Now,
     ) -> Result<Option<Entry>, AdmissionError> {
@@ -68,7 +66,7 @@ impl Mempool {
             .map(|(fees, funding)| fees.reserve_fee(funding, location).ok_or(AdmissionError::InsufficientFee))
             .transpose()?;
         // This check is last, because any other refusal tells the client more.
-        if !self.has_predecessor(&transaction, predecessor) || refuses_gap && self.has_gap(&transaction) {
+        if refuses_gap && self.has_gap(&transaction) {
             if let Some((fees, reservation)) = self.fees.as_mut().zip(reservation) {
                 fees.release_reservation(reservation);
             }

@@ -3,8 +3,8 @@
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use jonquil_types::{
-    Height, MonotonicTime, NonceKey, Now, PredecessorId, Transaction, TransactionId, ValidatorIndex,
-    VerifiedTransaction, is_within_dependent_limits,
+    Height, MonotonicTime, Now, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
+    is_within_dependent_limits,
 };
 
 use super::entry::{Acceptance, Entry, Location, SortKey};
@@ -29,13 +29,13 @@ fn clear_unless_successor(dependents: &mut Vec<Dependent>, transaction: &Transac
 }
 
 impl Mempool {
-    /// Returns one result for each of `transactions`. `predecessors` and `funding` are in the same order, and a
-    /// missing item of either is not checked. Skips and unpaid removals are stored only with a successor that is
+    /// Returns one result for each of `transactions`. `funding` is in the same order, and a
+    /// missing item is not checked. Skips and unpaid removals are stored only with a successor that is
     /// accepted or pending. A skip must be directly before its own successor.
     pub fn insert_submissions(
         &mut self,
         transactions: Vec<VerifiedTransaction>,
-        predecessors: &[Option<PredecessorId>],
+
         funding: Option<&FundingList>,
         origin: ValidatorIndex,
         now: Now,
@@ -67,25 +67,20 @@ impl Mempool {
                 mempool.evict_unpaid_successor(&transaction, skip.as_deref());
             }
             if let Some(skip) = skip
-                && let Err(error) =
-                    mempool.push_dependent(&mut dependents, (index - 1, skip), None, origin, now)
+                && let Err(error) = mempool.push_dependent(&mut dependents, (index - 1, skip), origin, now)
             {
                 results[index - 1] = Err(error);
             }
             clear_unless_successor(&mut dependents, &transaction);
-            let predecessor = predecessors.get(index).copied().flatten();
+
             let requirements = Requirements {
                 funding: funding.and_then(|list| list.items.get(index)),
-                predecessor,
                 refuses_gap: dependents.is_empty(),
                 is_space_checked: false,
             };
             results.push(mempool.insert_submission(&transaction, requirements, funding_height, origin, now));
             if mempool.awaits_successor(&transaction, results[index]) {
-                if mempool
-                    .push_dependent(&mut dependents, (index, transaction), predecessor, origin, now)
-                    .is_ok()
-                {
+                if mempool.push_dependent(&mut dependents, (index, transaction), origin, now).is_ok() {
                     sessions.insert(key, dependents);
                 }
             } else if results[index].is_ok() {
@@ -117,7 +112,6 @@ impl Mempool {
         &mut self,
         dependents: &mut Vec<Dependent>,
         (index, transaction): (usize, VerifiedTransaction),
-        predecessor: Option<PredecessorId>,
         origin: ValidatorIndex,
         now: Now,
     ) -> Result<(), AdmissionError> {
@@ -130,8 +124,7 @@ impl Mempool {
         if !is_within_dependent_limits(members.chain([&transaction]).map(|it| &**it)) {
             return Err(AdmissionError::PredecessorMissing);
         }
-        let requirements =
-            Requirements { predecessor, refuses_gap: earlier.is_empty(), ..Default::default() };
+        let requirements = Requirements { refuses_gap: earlier.is_empty(), ..Default::default() };
         let entry = self.build_entry(transaction.clone(), requirements, origin, now)?.map(|entry| Entry {
             location: Location::Dependent { is_post_dated: entry.location.is_post_dated() },
             ..entry
@@ -161,7 +154,7 @@ impl Mempool {
             result = insert(self);
         }
         if result != Ok(Inserted::New) {
-            self.accept_resend(transaction, requirements.predecessor);
+            self.accept_resend(transaction);
         }
         result
     }
@@ -172,27 +165,10 @@ impl Mempool {
             && !self.is_released(transaction, self.replay_set.get_committed_time())
     }
 
-    /// Whether `transaction` may be accepted if it names the version 1 transaction `predecessor`.
-    pub(super) fn has_predecessor(
-        &self,
-        transaction: &Transaction,
-        predecessor: Option<PredecessorId>,
-    ) -> bool {
-        let Some(PredecessorId { nonce, expires_at, .. }) = predecessor else { return true };
-        let key = NonceKey::from_nonce(transaction.get_signer(), nonce);
-        let entry = self.find_next_slot(key, None).map(|slot| &self.queues.entries[slot]);
-        let accepted_expiry = entry
-            .filter(|entry| entry.acceptance != Acceptance::Gossip)
-            .map(|entry| entry.transaction.get_window().expires_at);
-        let mut expiries = accepted_expiry.into_iter().chain(self.replay_set.find_expiry(key));
-        expiries.any(|time| expires_at.is_none_or(|expected| time == expected))
-    }
-
-    /// Lets later transactions name `transaction` if it is pending, unless its own predecessor is missing.
-    pub fn accept_resend(&mut self, transaction: &Transaction, predecessor: Option<PredecessorId>) {
+    /// Notes that a client has resent `transaction`, if that is pending from another origin.
+    pub fn accept_resend(&mut self, transaction: &Transaction) {
         if let Some(slot) = self.find_by_id(&transaction.get_id())
             && self.queues.entries[slot].acceptance == Acceptance::Gossip
-            && self.has_predecessor(transaction, predecessor)
         {
             self.queues.entries[slot].acceptance = Acceptance::Resend;
         }

@@ -78,13 +78,7 @@ impl FeeFixture {
         transactions: Vec<VerifiedTransaction>,
     ) -> Vec<Result<Inserted, AdmissionError>> {
         let (funding, now) = (self.read_funding(&transactions), build_now(self.pool.time_ms));
-        self.pool.mempool.insert_submissions(
-            transactions,
-            &[],
-            Some(&funding),
-            ValidatorIndex(OWN_INDEX),
-            now,
-        )
+        self.pool.mempool.insert_submissions(transactions, Some(&funding), ValidatorIndex(OWN_INDEX), now)
     }
 
     fn submit_transaction(&mut self, transaction: VerifiedTransaction) -> Result<Inserted, AdmissionError> {

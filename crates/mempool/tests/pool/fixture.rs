@@ -132,7 +132,6 @@ impl Fixture {
         let transactions = transactions.iter().copied().cloned().collect();
         self.mempool.insert_submissions(
             transactions,
-            &[],
             None,
             ValidatorIndex(OWN_INDEX),
             build_now(self.time_ms),

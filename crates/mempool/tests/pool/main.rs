@@ -298,7 +298,7 @@ fn unfinished_commit_is_invisible_except_in_the_counts() {
     let transactions: Vec<_> = (0..100).map(|nonce| sign_payload(nonce % 9, nonce, NORMAL)).collect();
     let post_dated = [100, 101].map(|nonce| sign_with_window(9, nonce, NORMAL, 50_000..60_000));
     let arrivals = [&transactions[..], &post_dated].concat();
-    let results = fixture.mempool.insert_submissions(arrivals, &[], None, ValidatorIndex(1), build_now(0));
+    let results = fixture.mempool.insert_submissions(arrivals, None, ValidatorIndex(1), build_now(0));
     assert_eq!(results, [Ok(Inserted::New); 102]);
     assert_eq!(fixture.mempool.get_selectable_count(), 100);
 

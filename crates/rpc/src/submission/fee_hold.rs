@@ -9,8 +9,8 @@ use std::time::Duration;
 use foldhash::HashSet;
 use jonquil_api::{ErrorKind, RpcError};
 use jonquil_exchange::Exchange;
-use jonquil_mempool::AdmissionError;
 use jonquil_state::Application;
+use jonquil_submission::AdmissionError;
 use jonquil_types::{Height, Transaction, verify_transactions};
 use tokio::time::{Instant, sleep_until, timeout_at};
 

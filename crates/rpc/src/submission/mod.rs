@@ -22,10 +22,10 @@ use jonquil_api::{
     Base64, ErrorKind, RpcError, SendTransactionParameters, SendTransactionsParameters, SubmissionResult,
     TransactionResult, TransactionStatus,
 };
-use jonquil_mempool::AdmissionError;
-use jonquil_mempool::Inserted;
 use jonquil_state::Application;
-use jonquil_types::{Height, NodePhase, PredecessorId, Transaction, TransactionId};
+use jonquil_submission::AdmissionError;
+use jonquil_submission::Inserted;
+use jonquil_types::{Height, NodePhase, Transaction, TransactionId};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -75,23 +75,12 @@ struct Candidate<'a> {
     /// Index of the transaction in the call.
     index: usize,
     transaction: Transaction,
-    /// The signer's transaction that the node must have.
-    predecessor: Option<PredecessorId>,
+
     registration: Registration<'a>,
     /// The highest height at which an acceptance shows that no block has the transaction.
     max_pending_height: Height,
     /// The refusal after which it is submitted again.
     hold_cause: Option<AdmissionError>,
-}
-
-fn check_counts(transaction_count: usize, predecessor_count: usize) -> Result<(), String> {
-    if transaction_count > MAX_SUBMISSION_COUNT {
-        Err(format!("{transaction_count} transactions exceed the limit of {MAX_SUBMISSION_COUNT}"))
-    } else if ![0, transaction_count].contains(&predecessor_count) {
-        Err(format!("predecessors has {predecessor_count} items, expected {transaction_count}"))
-    } else {
-        Ok(())
-    }
 }
 
 fn decode_transaction(encoded: &Base64) -> Result<Transaction, RpcError> {
@@ -131,25 +120,24 @@ impl Submissions {
         parameters: SendTransactionParameters,
         connection: Arc<Connection>,
     ) -> Result<Json, RpcError> {
-        let status = self
-            .admit_transactions(&[parameters.transaction], &[], None, None, &connection)
-            .await
-            .remove(0)?;
+        let status =
+            self.admit_transactions(&[parameters.transaction], None, None, &connection).await.remove(0)?;
         self.encode_result(status.is_deferred(), &connection, |loader| loader.complete_result(status)).await
     }
 
     pub async fn send_transactions(
         &self,
-        SendTransactionsParameters { transactions, sequence, predecessors }: SendTransactionsParameters,
+        SendTransactionsParameters { transactions, sequence }: SendTransactionsParameters,
         connection: Arc<Connection>,
     ) -> Result<Json, RpcError> {
-        if let Err(message) = check_counts(transactions.len(), predecessors.len()) {
-            drop((transactions, predecessors));
+        if transactions.len() > MAX_SUBMISSION_COUNT {
+            let message =
+                format!("{} transactions exceed the limit of {MAX_SUBMISSION_COUNT}", transactions.len());
+            drop(transactions);
             connection.skip_sequence(sequence).await;
             return Err(ErrorKind::InvalidParams.with_message(message));
         }
-        let results =
-            self.admit_transactions(&transactions, &predecessors, sequence, None, &connection).await;
+        let results = self.admit_transactions(&transactions, sequence, None, &connection).await;
         let is_deferred = results.iter().flatten().any(ItemStatus::is_deferred);
         self.encode_result(is_deferred, &connection, |loader| {
             let results = results.into_iter().map(|result| loader.complete_result(result?));
@@ -164,7 +152,7 @@ impl Submissions {
     async fn admit_transactions(
         &self,
         encoded: &[Base64],
-        predecessors: &[Option<PredecessorId>],
+
         sequence: Option<u64>,
         deadline: Option<Instant>,
         connection: &Arc<Connection>,
@@ -211,8 +199,7 @@ impl Submissions {
         let (mut candidates, mut resends) = (Vec::with_capacity(transactions.len()), Vec::new());
         for ((index, transaction), registration) in indexes.into_iter().zip(transactions).zip(registrations) {
             match self.create_candidate(index, transaction, registration) {
-                Ok(candidate) => candidates
-                    .push(Candidate { predecessor: predecessors.get(index).copied().flatten(), ..candidate }),
+                Ok(candidate) => candidates.push(candidate),
                 Err(resend) => {
                     let build_index_error = || match resend.refusal {
                         Refusal::NodeBehind => ErrorKind::NodeBehind
@@ -265,14 +252,7 @@ impl Submissions {
                 return Err(PossibleResend { index, transaction, refusal, is_indexed });
             }
         };
-        Ok(Candidate {
-            index,
-            transaction,
-            predecessor: None,
-            registration,
-            max_pending_height,
-            hold_cause: None,
-        })
+        Ok(Candidate { index, transaction, registration, max_pending_height, hold_cause: None })
     }
 
     /// Whether a follower refuses every new transaction, because its index lacks the recent blocks.
@@ -357,8 +337,8 @@ impl Submissions {
         }
         let (reply, receiver) = oneshot::channel();
         let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
-        let predecessors = candidates.iter().map(|item| item.predecessor).collect();
-        self.backend.submit_with_source(source, CallArrival { predecessors, ..arrival }, transactions, reply);
+
+        self.backend.submit_with_source(source, arrival, transactions, reply);
         receiver
     }
 

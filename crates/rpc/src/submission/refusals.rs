@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use jonquil_api::{Base64, ErrorKind, RpcError};
-use jonquil_mempool::AdmissionError;
+use jonquil_submission::AdmissionError;
 use jonquil_types::{Height, NodePhase, Transaction};
 
 use super::verdict::{Subject, Verdict};

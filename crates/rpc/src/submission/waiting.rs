@@ -97,17 +97,16 @@ impl Submissions {
         let (id, expires_at) = (transaction.get_id(), transaction.get_window().expires_at);
         let has_outcomes = connection.get_options().has_outcomes;
         let mut waiter = self.commit_signals.add_waiter(id);
-        let mut result = match self
-            .admit_transactions(&[encoded], &[], None, Some(deadline), &connection)
-            .await
-            .remove(0)
-        {
-            // A caller that repeats the call after the window must learn that it can sign again.
-            Err(error) if error.kind == ErrorKind::InvalidTransaction && self.has_block_time(expires_at) => {
-                self.look_up_transaction(transaction.clone(), has_outcomes).await
-            }
-            admission => admission,
-        }?;
+        let mut result =
+            match self.admit_transactions(&[encoded], None, Some(deadline), &connection).await.remove(0) {
+                // A caller that repeats the call after the window must learn that it can sign again.
+                Err(error)
+                    if error.kind == ErrorKind::InvalidTransaction && self.has_block_time(expires_at) =>
+                {
+                    self.look_up_transaction(transaction.clone(), has_outcomes).await
+                }
+                admission => admission,
+            }?;
         while matches!(&result, ItemStatus::Complete(it) if it.status == TransactionStatus::Pending) {
             let is_woken = tokio::select! {
                 () = waiter.wait_for_commit() => true,

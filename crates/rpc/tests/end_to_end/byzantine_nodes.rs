@@ -6,8 +6,8 @@ use std::time::Duration;
 use jonquil_api::{Base64, Encoded};
 use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, Outcome, VerificationError, Verifier};
 use jonquil_exchange::{FailureReason, Receipt};
-use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Backend, Refusal};
+use jonquil_submission::AdmissionError;
 use jonquil_types::{
     Ballot, CertificateError, CertifiedHeader, Decision, Hash, Height, Timestamp, Vote, encode_value,
 };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use jonquil_mempool::AdmissionError;
+use jonquil_submission::AdmissionError;
 use jonquil_types::{Height, NodePhase, Transaction};
 use serde_json::{Value, json};
 use tokio_tungstenite::tungstenite::Message;

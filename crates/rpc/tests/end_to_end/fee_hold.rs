@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use jonquil_exchange::{Operation, Payload};
-use jonquil_mempool::AdmissionError;
 use jonquil_rpc::Backend;
+use jonquil_submission::AdmissionError;
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{SessionPosition, Timestamp, Transaction, ValidityWindow};
 use serde_json::json;

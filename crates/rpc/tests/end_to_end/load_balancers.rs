@@ -78,7 +78,7 @@ async fn submission_leaves_a_backend_that_is_stalled_or_behind() {
     for phase in [NodePhase::Stalled, NodePhase::Syncing, NodePhase::Recovering] {
         let Deployment { chain, nodes, client, .. } = start_deployment().await;
         isolate_node(&nodes[0], phase);
-        nodes[0].backend.behavior.lock().refusal = jonquil_engine::Refusal::from_phase(phase);
+        nodes[0].backend.behavior.lock().refusal = jonquil_submission::Refusal::from_phase(phase);
         chain.start_producing(BLOCK_INTERVAL);
         let transaction = chain.sign_transfer(1);
         expect_confirmed(client.submit_transaction(transaction.clone()).await);

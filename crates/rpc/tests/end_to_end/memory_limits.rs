@@ -102,7 +102,7 @@ async fn the_results_of_an_open_submission_are_charged() {
     let node = chain.start_node().await;
     let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
     // With no block, the node holds this transaction, and so the results of the others.
-    node.backend.behavior.lock().refusal = Some(jonquil_mempool::AdmissionError::InsufficientFee.into());
+    node.backend.behavior.lock().refusal = Some(jonquil_submission::AdmissionError::InsufficientFee.into());
     let mut transactions = vec![json!(""); 1023];
     transactions.push(crate::protocol::encode_transaction(&chain.sign_transfer(1)));
     let parameters = json!({"transactions": transactions});
@@ -121,7 +121,7 @@ async fn an_unsent_book_snapshot_is_charged_to_its_connection() {
     chain.limits.lock().client_buffered_bytes = NonZeroUsize::new(1 << 20).unwrap();
     let node = chain.start_node().await;
     // With no further block, the node holds this transaction, and so the snapshots of its batch.
-    node.backend.behavior.lock().refusal = Some(jonquil_mempool::AdmissionError::InsufficientFee.into());
+    node.backend.behavior.lock().refusal = Some(jonquil_submission::AdmissionError::InsufficientFee.into());
     let parameters = json!({"transaction": crate::protocol::encode_transaction(&chain.sign_transfer(1))});
     let mut calls =
         vec![json!({"jsonrpc": "2.0", "id": 1, "method": "subscribeBook", "params": {"market": 0}}); 100];

@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 
 use jonquil_client::{Client, ClientConfig, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{Allocation, Exchange, Operation, Parameters, build_genesis_state};
-use jonquil_mempool::AdmissionError;
 use jonquil_rpc::Inserted;
 use jonquil_rpc::{
     Admission, Backend, BackendError, CommittedBlock, ExecutedBlock, Feed, Refusal, RpcConfig, RpcLimits,
     RpcServer, StoredBlock,
 };
 use jonquil_state::{BlockProof, State, execute_block};
+use jonquil_submission::AdmissionError;
 use jonquil_types::testing::{build_genesis, certify_vote, derive_account_key, sign_certificate};
 use jonquil_types::*;
 use parking_lot::{Mutex, RwLock};

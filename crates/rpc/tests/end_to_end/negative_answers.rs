@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use jonquil_mempool::AdmissionError;
+use jonquil_submission::AdmissionError;
 use jonquil_types::{Height, NodePhase, Timestamp, Transaction};
 use serde_json::{Value, json};
 

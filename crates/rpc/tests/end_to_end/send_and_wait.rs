@@ -156,7 +156,8 @@ async fn payments_that_may_depend_on_earlier_calls_of_their_batch_are_repeated_i
     let chain = Chain::new(1);
     let node = chain.start_node().await;
     chain.commit_block(Vec::new());
-    node.backend.behavior.lock().refusal = Some(jonquil_mempool::AdmissionError::PredecessorMissing.into());
+    node.backend.behavior.lock().refusal =
+        Some(jonquil_submission::AdmissionError::PredecessorMissing.into());
     let transfers = [1, 2, 3].map(|amount| chain.sign_transfer(amount));
     let build_call = |transfer| json!({"jsonrpc": "2.0", "method": "sendTransaction", "params": {"transaction": encode_transaction(transfer)}});
     let body = Value::from_iter(transfers.iter().map(build_call)).to_string();
@@ -167,17 +168,18 @@ async fn payments_that_may_depend_on_earlier_calls_of_their_batch_are_repeated_i
 
 #[tokio::test]
 async fn a_lagging_node_denies_no_predecessor_of_a_committed_transaction() {
-    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::PredecessorMissing, sign_payment).await;
+    check_resend_to_lagging_node(jonquil_submission::AdmissionError::PredecessorMissing, sign_payment).await;
 }
 
 #[tokio::test]
 async fn a_lagging_node_does_not_refuse_a_committed_skip() {
-    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::SkipWithoutSuccessor, sign_payment).await;
+    check_resend_to_lagging_node(jonquil_submission::AdmissionError::SkipWithoutSuccessor, sign_payment)
+        .await;
 }
 
 #[tokio::test]
 async fn a_lagging_node_with_another_skip_of_that_position_does_not_refuse_a_committed_one() {
-    check_resend_to_lagging_node(jonquil_mempool::AdmissionError::NonceConflict, sign_skip).await;
+    check_resend_to_lagging_node(jonquil_submission::AdmissionError::NonceConflict, sign_skip).await;
 }
 
 fn sign_payment(chain: &Chain) -> Transaction {
@@ -191,7 +193,7 @@ fn sign_skip(chain: &Chain) -> Transaction {
 }
 
 async fn check_resend_to_lagging_node(
-    error: jonquil_mempool::AdmissionError,
+    error: jonquil_submission::AdmissionError,
     sign_transaction: fn(&Chain) -> Transaction,
 ) {
     let chain = Chain::new(1);
@@ -219,7 +221,7 @@ async fn repeated_payments_of_a_batch_wait_together() {
     let transfers = Vec::from_iter((1..=4).map(|amount| chain.sign_transfer(amount)));
     {
         let behavior = &mut *node.backend.behavior.lock();
-        behavior.refusal = Some(jonquil_mempool::AdmissionError::PredecessorMissing.into());
+        behavior.refusal = Some(jonquil_submission::AdmissionError::PredecessorMissing.into());
         (behavior.is_unaware_of_nonces, behavior.open_barriers) = (true, Some(Vec::new()));
     }
     let build_call = |transfer| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use jonquil_client::{Client, ClientConfig, ErrorKind, Outcome, TransactionLookup};
 use jonquil_exchange::{FailureReason, Operation, Side, TimeInForce};
-use jonquil_mempool::AdmissionError;
+use jonquil_submission::AdmissionError;
 use jonquil_types::{Height, NodePhase, Timestamp};
 
 use crate::mock_chain::*;

@@ -238,7 +238,7 @@ impl Client {
         let Some(calls) = self.connections[to].unsent_calls.take() else { return };
         self.connections[to].next_flush_at = self.now + self.config.coalescing_interval;
         let indexes = calls.submissions.iter().flat_map(|(_, indexes)| indexes);
-        let byte_count: usize = indexes.map(|(index, _)| environment.transactions[*index].get_size()).sum();
+        let byte_count: usize = indexes.map(|index| environment.transactions[*index].get_size()).sum();
         // Base64 adds a third.
         let packet =
             Packet { from: self.region, to, byte_count: byte_count * 4 / 3, payload: Payload::Calls(calls) };
@@ -251,7 +251,7 @@ impl Client {
                 let id =
                     self.start_call(endpoint, Purpose::Send { call, transaction_count: transactions.len() });
                 let indexes =
-                    transactions.iter().map(|transaction| (transaction.get_nonce() as usize, None)).collect();
+                    transactions.iter().map(|transaction| transaction.get_nonce() as usize).collect();
                 self.connections[endpoint]
                     .unsent_calls
                     .get_or_insert_default()

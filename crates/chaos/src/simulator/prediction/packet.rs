@@ -5,7 +5,7 @@ use std::sync::Arc;
 use jonquil_engine::Event;
 use jonquil_mempool::Inserted;
 use jonquil_rpc::Refusal;
-use jonquil_types::{BlockId, Channel, Height, MonotonicTime, PredecessorId};
+use jonquil_types::{BlockId, Channel, Height, MonotonicTime};
 
 pub(super) type TransactionIndex = usize;
 /// The JSON-RPC ID of a call, which is unique for its client.
@@ -17,13 +17,10 @@ pub(super) struct Frame {
     pub byte_count: usize,
 }
 
-/// The second member is the predecessor.
-pub(super) type SentTransaction = (TransactionIndex, Option<PredecessorId>);
-
 /// One socket write of a client.
 #[derive(Default)]
 pub(super) struct Calls {
-    pub submissions: Vec<(RequestId, Vec<SentTransaction>)>,
+    pub submissions: Vec<(RequestId, Vec<TransactionIndex>)>,
     /// Reads and probes, whose answers matter only for their height.
     pub queries: Vec<RequestId>,
     /// Whether one of `queries` is `watchCertificates`.

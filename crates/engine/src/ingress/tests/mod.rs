@@ -14,7 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_gossip::{Batch, Delivery, GossipMessage};
-use jonquil_mempool::{ClientId, FeeJob, FundingList, Inserted, Mempool, MempoolConfig};
+use jonquil_mempool::{FeeJob, FundingList, Inserted, Mempool, MempoolConfig};
+use jonquil_submission::ClientId;
 use jonquil_types::testing::{build_genesis, derive_validator_key, sign_transaction};
 use jonquil_types::*;
 

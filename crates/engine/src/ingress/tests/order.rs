@@ -1,7 +1,5 @@
 //! One signer's order across lost gossip, epochs, failovers and refusals.
 
-use jonquil_mempool::AdmissionError;
-
 use super::*;
 
 const ORIGIN: ValidatorIndex = ValidatorIndex(1);
@@ -140,74 +138,4 @@ fn timeout_also_refuses_the_later_submissions_of_the_signer() {
     fixture.commit_block(&transactions[..1]);
     assert_eq!(fixture.answers[&later_token], [Err(Refusal::Overloaded)]);
     assert_eq!(fixture.answers[&other_token], [Ok(Inserted::New)]);
-}
-
-const MISSING: Result<Inserted, Refusal> = Err(Refusal::Refused(AdmissionError::PredecessorMissing));
-
-impl Fixture {
-    /// Each transaction names the preceding nonce, if there is one.
-    fn submit_with_predecessors(&mut self, transactions: &[Transaction]) -> Vec<Result<Inserted, Refusal>> {
-        self.submitter.predecessors = transactions
-            .iter()
-            .map(|it| it.get_nonce().checked_sub(1).map(PredecessorId::from_nonce))
-            .collect();
-        let token = self.submit_transactions(transactions);
-        self.answers[&token].clone()
-    }
-}
-
-#[test]
-fn transaction_is_refused_until_its_predecessor_is_accepted_or_committed() {
-    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..5, b""));
-    fixture.conditions.refusal = Some(Refusal::NodeBehind);
-    assert_eq!(fixture.submit_with_predecessors(&transactions[..1]), [Err(Refusal::NodeBehind)]);
-    fixture.conditions.refusal = None;
-    fixture.submit_transactions(&sign_payloads(1, 0..1, b""));
-    assert_eq!(fixture.submit_with_predecessors(&transactions[1..3]), [MISSING; 2]);
-    assert_eq!(fixture.submit_with_predecessors(&transactions[..3]), [Ok(Inserted::New); 3]);
-    assert_eq!(fixture.submit_with_predecessors(&transactions[4..]), [MISSING]);
-    fixture.commit_block(&transactions[..4]);
-    assert_eq!(fixture.submit_with_predecessors(&transactions[4..]), [Ok(Inserted::New)]);
-}
-
-#[test]
-fn gossiped_predecessor_counts_only_after_a_resend_of_all_earlier_transactions() {
-    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..3, b""));
-    fixture.deliver_transactions(ORIGIN.0, &transactions[..2]);
-    fixture.run_jobs();
-    let pending = Ok(Inserted::AlreadyPending);
-    assert_eq!(fixture.submit_with_predecessors(&transactions[1..]), [pending, MISSING]);
-    assert_eq!(fixture.submit_with_predecessors(&transactions), [pending, pending, Ok(Inserted::New)]);
-    assert_eq!(list_transactions(&fixture.publish_batches()), transactions);
-}
-
-#[test]
-fn missing_predecessor_reserves_no_fee_and_hides_no_unpaid_fee() {
-    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..2, b""));
-    fixture.ingress.mempool.set_fee(1);
-    fixture.balance = 0;
-    assert_eq!(
-        fixture.submit_with_predecessors(&transactions[1..]),
-        [Err(AdmissionError::InsufficientFee.into())]
-    );
-    fixture.balance = 2;
-    assert_eq!(fixture.submit_with_predecessors(&transactions[1..]), [MISSING]);
-    assert_eq!(fixture.submit_with_predecessors(&transactions), [Ok(Inserted::New); 2]);
-}
-
-#[test]
-fn another_transaction_with_the_nonce_of_the_predecessor_does_not_replace_it() {
-    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..3, b""));
-    let conflicting = sign_transaction(ChainId::default(), 0, 0, Timestamp(1), b"");
-    assert_ne!(conflicting.get_window(), transactions[0].get_window());
-    fixture.submit_transactions(&transactions[..1]);
-    for (index, successor) in transactions[1..].iter().enumerate() {
-        fixture.commit_block(&transactions[..index]);
-        for (named, expected) in [(&conflicting, MISSING), (&transactions[0], Ok(Inserted::New))] {
-            let text = PredecessorId::from_transaction(named).to_string();
-            fixture.submitter.predecessors = vec![Some(text.parse().unwrap())];
-            let token = fixture.submit_transactions(std::slice::from_ref(successor));
-            assert_eq!(fixture.answers[&token], [expected], "{index} committed, predecessor {text}");
-        }
-    }
 }

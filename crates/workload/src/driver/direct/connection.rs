@@ -186,7 +186,6 @@ impl Connection {
                 .map(|transaction| Base64::from_bytes(transaction.as_bytes()))
                 .collect(),
             sequence: Some(sequence),
-            predecessors: Vec::new(),
         };
         self.state.next_sequence += 1;
         self.state.calls.insert(sequence, transactions);

@@ -7,7 +7,7 @@ use jonquil_api::WATCH_DURATION;
 use jonquil_mempool::{AdmissionError, Inserted};
 use jonquil_node::queues::{Input, Lane};
 use jonquil_rpc::{Admission, CallArrival, Refusal};
-use jonquil_types::{BlockId, Height, MonotonicTime, PredecessorId};
+use jonquil_types::{BlockId, Height, MonotonicTime};
 use tokio::sync::oneshot;
 
 use super::{Step, Validator};
@@ -110,13 +110,12 @@ impl Validator {
         &mut self,
         client: usize,
         id: RequestId,
-        indexes: &[(TransactionIndex, Option<PredecessorId>)],
+        indexes: &[TransactionIndex],
         environment: &Environment,
     ) {
         self.rpc.subscriptions.resize(environment.transactions.len(), 0);
         let (mut results, mut committed, mut admitted) = (Vec::new(), Vec::new(), Vec::new());
-        let mut predecessors = Vec::new();
-        for &(index, predecessor) in indexes {
+        for &index in indexes {
             let subscription = &mut self.rpc.subscriptions[index];
             if *subscription == COMMITTED_FLAG {
                 committed.push(index);
@@ -124,7 +123,6 @@ impl Validator {
                 continue;
             }
             results.push(None);
-            predecessors.push(predecessor);
             *subscription |= 1 << client;
             admitted.push(environment.transactions[index].clone().into_inner());
         }
@@ -135,8 +133,7 @@ impl Validator {
         }
         let (sender, reply) = oneshot::channel();
         let arrival = CallArrival {
-            client: jonquil_mempool::ClientId::from_address_hash(client as u32),
-            predecessors,
+            client: jonquil_submission::ClientId::from_address_hash(client as u32),
             ..CallArrival::default()
         };
         self.inbox.push_inputs([(
