@@ -1,5 +1,5 @@
 //! Measures how much work this validator verifies and executes per second. That limits its own blocks, and
-//! the work that all origins together admit. Work is in the units of `Mempool::compute_work`.
+//! the work that all origins together admit. Work is in the units of `PayloadRules::compute_work`.
 //!
 //! Without a limit a backlog yields a block that takes longer, which yields a larger backlog, until rounds fail.
 

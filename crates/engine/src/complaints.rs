@@ -12,11 +12,13 @@ use std::time::Duration;
 
 use jonquil_consensus::compute_penalty_rotations;
 use jonquil_mempool::Mempool;
-use jonquil_types::{Block, Height, MonotonicTime, Receipts, ValidatorIndex, scale_block_count};
+use jonquil_types::{
+    Block, Height, MonotonicTime, Receipts, ValidatorIndex, compute_height_window, scale_block_count,
+};
 
 use self::omissions::Omissions;
 use self::sample::Sample;
-use crate::context::Context;
+use crate::ingress::IngressContext;
 use crate::link_delays::find_median;
 
 /// The proposer of the parent can delay an announcement by a repair, and so by more than the first limit.
@@ -39,6 +41,7 @@ const MAX_DOUBLING_COUNT: u32 = 8;
 const WITHDRAWAL_BLOCK_COUNT: u32 = 3;
 
 /// How this validator received a block that it then committed.
+#[derive(Clone, Debug)]
 pub(crate) struct Observation {
     /// From when the block was due to its announcement. `Duration::MAX` if its own round failed through its proposer's fault.
     pub(crate) announcement_delay: Duration,
@@ -97,13 +100,14 @@ impl DelayWindow {
 }
 
 impl Complaints {
-    pub(crate) fn new(context: &Context) -> Self {
+    pub(crate) fn new(context: &IngressContext) -> Self {
         let validators = &context.get_committee().validators;
         let rotation_heights = MIN_ROTATION_HEIGHTS.max(validators.get_count() as u64);
         let block_count = scale_block_count(WINDOW_BLOCK_COUNT, context.block_interval);
         let delays = DelayWindow(vec![Duration::ZERO; block_count as usize].into());
         Self {
-            base_duration: compute_penalty_rotations(context.height_window) * rotation_heights,
+            base_duration: compute_penalty_rotations(compute_height_window(context.block_interval))
+                * rotation_heights,
             validator_count: validators.get_count(),
             origin_indexes: (validators.iter_indexes())
                 .filter_map(|index| Some((context.get_peer_table().get_mesh_index(index)?, index)))
@@ -117,7 +121,11 @@ impl Complaints {
         }
     }
 
-    pub(crate) fn has_complaint(&self, validator: ValidatorIndex, height: Height) -> bool {
+    pub(crate) fn list_end_heights(&self) -> BTreeMap<ValidatorIndex, Height> {
+        self.complaints.iter().map(|(validator, complaint)| (*validator, complaint.ends_at)).collect()
+    }
+
+    fn has_complaint(&self, validator: ValidatorIndex, height: Height) -> bool {
         self.complaints.get(&validator).is_some_and(|complaint| height < complaint.ends_at)
     }
 

@@ -22,6 +22,9 @@ pub struct EngineConfig {
     /// As in `TransactionVerifier::is_vectorized`. The driver sets it.
     #[serde(skip)]
     pub has_vectorized_verifier: bool,
+    /// How long each event waits for an ingress that is not detached. The simulator sets it to model a busy thread.
+    #[serde(skip)]
+    pub ingress_delay: Duration,
     pub consensus: ConsensusConfig,
     pub sync: SyncConfig,
     /// For the caller that builds `BootState::mempool`.

@@ -9,6 +9,8 @@ use jonquil_types::{
     Topology, ValidatorHistory, ValidatorIndex, compute_height_window,
 };
 
+use crate::engine::ReportedState;
+use crate::ingress::{ChainView, Command, EpochSettings};
 use crate::link_delays::LinkDelays;
 use crate::metrics::EngineMetrics;
 use crate::peer_table::needs_removed_peers;
@@ -39,6 +41,9 @@ pub(crate) struct Context {
     pub(crate) link_delays: LinkDelays,
     pub(crate) metrics: EngineMetrics,
     pub(crate) actions: Vec<Action>,
+    /// What the ingress is told after the present event.
+    pub(crate) commands: Vec<Command>,
+    pub(crate) reported: ReportedState,
     /// The first height of the validator set of a follower's trusted checkpoint, or 0.
     pub(crate) checkpoint_height: Height,
     /// Whether the peers have been sent `Message::CatchingUp`.
@@ -103,6 +108,8 @@ impl Context {
             quarantine: Quarantine::new(config.consensus.quarantine_duration),
             highest_certificate: None,
             actions: Vec::new(),
+            commands: Vec::new(),
+            reported: ReportedState::default(),
             is_halted: false,
             config,
         }
@@ -218,6 +225,21 @@ impl Context {
         self.actions.push(action);
     }
 
+    pub(crate) fn push_command(&mut self, command: Command) {
+        if self.role == Role::Validator {
+            self.commands.push(command);
+        }
+    }
+
+    pub(crate) fn build_view(&self, is_upcoming_proposer: bool) -> ChainView {
+        ChainView {
+            certified_height: self.get_certified_height(),
+            is_upcoming_proposer,
+            reachable: self.peers.get_reachable().to_vec(),
+            quarantined_peers: self.quarantine.list_peers(self.now.monotonic),
+        }
+    }
+
     pub(crate) fn drain_actions(&mut self) -> Vec<Action> {
         std::mem::take(&mut self.actions)
     }
@@ -295,6 +317,8 @@ impl Context {
         self.slot_grid = SlotGrid::new(self.block_interval);
         let old_table = std::mem::replace(&mut self.peer_table, Arc::new(table));
         self.actions.push(Action::SetPeers(self.peer_table.clone()));
+        self.reported.complaint_end_heights.clear();
+        self.push_command(Command::EnterEpoch(EpochSettings::new(self)));
         old_table
     }
 

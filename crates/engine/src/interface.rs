@@ -13,7 +13,10 @@ use jonquil_types::{
     TileId, Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 
-use crate::{Message, PeerTable, ReadQuorum, SnapshotManifest, SyncRequest, VerifiedMessage};
+use crate::{
+    IngressCommands, IngressReport, Message, PeerTable, ReadQuorum, SnapshotManifest, SyncRequest,
+    VerifiedMessage,
+};
 
 /// What a node recovered from its disk. The application state is at the last of `recent_blocks`.
 pub struct BootState {
@@ -114,6 +117,23 @@ pub enum Event {
     /// Asks the validators for their claims on this nonce. The driver keeps to `compute_probe_interval`, and sends
     /// another nonce if no `Action::ReportReadQuorum` follows.
     ReadProbe(Hash),
+    /// From an `Action::Forward` of the engine.
+    IngressCommands(IngressCommands),
+    /// From an `Action::Forward` of the ingress.
+    IngressReport(IngressReport),
+}
+
+impl Event {
+    /// Whether a driver that has detached the [`IngressWorker`](crate::IngressWorker) passes the event to that.
+    pub fn is_for_ingress(&self) -> bool {
+        match self {
+            Self::Submit { .. } | Self::IngressCommands(_) => true,
+            Self::Message { message, .. } => matches!(message.as_message(), Message::Gossip(_)),
+            Self::FeesChecked(report) => !matches!(report, FeeReport::Proposal { .. }),
+            Self::TransactionsVerified { source, .. } => !matches!(source, TransactionSource::Repair { .. }),
+            _ => false,
+        }
+    }
 }
 
 /// A height is missing if this node should keep it, and lacks a durable, intact copy of its block or receipts.
@@ -287,6 +307,9 @@ pub enum Action {
         nonce: Hash,
         quorum: Arc<ReadQuorum>,
     },
+    /// Only after `Engine::detach_ingress`: an event for the other of the two. The ingress must get it before any event
+    /// that a later action causes, because the fee worker's state must not be ahead of the pool.
+    Forward(Box<Event>),
     RecordTimeline(BlockTimeline),
     StoreEvidence(Evidence),
     /// The node must stop. The engine ignores all later events.

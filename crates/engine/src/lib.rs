@@ -41,7 +41,7 @@ pub use config::*;
 pub use consensus::read_probes::{ReadClaim, ReadQuorum, compute_probe_interval};
 pub use engine::{Engine, compute_max_active_lag, compute_stall_timeout};
 pub use follower::{Follower, FollowerEvent};
-pub use ingress::GossipFilter;
+pub use ingress::{GossipFilter, IngressCommands, IngressReport, IngressStatus, IngressWorker};
 pub use interface::*;
 pub use jonquil_submission::{Refusal, Submitter};
 pub use message::*;

@@ -56,8 +56,8 @@ fn draft_comes_with_a_whole_window_of_committed_blocks() {
                         draft.get_metadata().clone(),
                         Vec::new(),
                     );
-                    let (draft_id, block) = (draft.get_id(), Arc::new(block));
-                    Some(Event::FeesChecked(FeeReport::Proposal { draft_id, block, unpaid_ids: Vec::new() }))
+                    let block = Arc::new(block);
+                    Some(Event::FeesChecked(FeeReport::Proposal { block, unpaid_ids: Vec::new() }))
                 }
                 _ => None,
             }));

@@ -139,8 +139,8 @@ impl Validator {
             let hold_batch = |batch: &[Transaction]| {
                 batch.iter().for_each(Transaction::prefetch_header);
                 let transactions = mempool.filter_unverified(batch.to_vec());
-                black_box(transactions.iter().map(|item| mempool.compute_work(item)).sum::<u64>());
-                transactions.iter().for_each(|item| mempool.hold_unverified(item));
+                black_box(transactions.iter().map(|item| mempool.rules.compute_work(item)).sum::<u64>());
+                transactions.iter().for_each(|item| mempool.store.hold_unverified(item));
                 transactions
             };
             decoded.chunks(BATCH_LENGTH).map(hold_batch).collect()
@@ -192,7 +192,7 @@ impl Validator {
             ids.iter().map(|id| u32::from_le_bytes(*id.0.first_chunk().unwrap())).collect();
         let mut transactions = Vec::with_capacity(BLOCK_LENGTH);
         self.measure_stage("reconstruct", |Self { mempool, .. }| {
-            mempool.visit_candidates(&prefixes, |index, item| {
+            mempool.store.create_reader().lock_index().visit_candidates(&prefixes, |index, item| {
                 transactions.extend((item.get_id() == ids[index]).then(|| Transaction::clone(item)))
             })
         });
@@ -200,7 +200,9 @@ impl Validator {
         let position = BlockPosition { height, time: self.now.wall, ..Default::default() };
         let block = Arc::new(Block::new(position, Default::default(), transactions));
         let checked = self.measure_stage("check", |Self { mempool, ancestors, .. }| {
-            mempool.check_descendant(&block, &Vec::from_iter(ancestors.iter().map(|item| &item.1)))
+            mempool
+                .create_validator()
+                .check_descendant(&block, &Vec::from_iter(ancestors.iter().map(|item| &item.1)))
         });
         let checked = checked.expect("the block is valid");
         self.mempool.record_undecided(&checked);
@@ -208,7 +210,9 @@ impl Validator {
         if self.ancestors.len() > ANCESTOR_COUNT
             && let Some((block, _)) = self.ancestors.pop_front()
         {
-            self.measure_stage("commit", |Self { mempool, .. }| mempool.begin_commit(block.clone()));
+            self.measure_stage("commit", |Self { mempool, .. }| {
+                mempool.apply_commit(&mempool.create_validator().commit_block(&block, None))
+            });
             self.measure_stage("remove", |Self { mempool, .. }| mempool.remove_committed(usize::MAX));
         }
         assert_eq!(self.mempool.get_transaction_count(), self.ancestors.len() * BLOCK_LENGTH);

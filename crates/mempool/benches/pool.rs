@@ -84,9 +84,15 @@ impl Workload {
         let prefixes: Vec<_> = transactions.iter().map(get_prefix).collect();
         let block = build_block(transactions);
         let visit = measure_duration(|| {
-            self.mempool.visit_candidates(&prefixes, |_, candidate| _ = black_box(candidate.get_id()))
+            self.mempool
+                .store
+                .create_reader()
+                .lock_index()
+                .visit_candidates(&prefixes, |_, candidate| _ = black_box(candidate.get_id()))
         });
-        let check = measure_duration(|| self.mempool.check_block(&block).expect("the block is valid"));
+        let check = measure_duration(|| {
+            self.mempool.create_validator().check_block(&block).expect("the block is valid")
+        });
         [insert, select, visit, check, measure_duration(|| self.mempool.commit_block(&block))]
     }
 }

@@ -65,7 +65,7 @@ fn main() {
             insert_backlog(mempool, &backlog, BLOCK_TIME);
             while mempool.get_transaction_count() > 0 {
                 let block = select_block(mempool);
-                mempool.check_block(&block).expect("the block is valid");
+                mempool.create_validator().check_block(&block).expect("the block is valid");
                 mempool.commit_block(&block);
             }
         };

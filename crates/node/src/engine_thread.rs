@@ -1,32 +1,33 @@
 //! The engine thread: takes a batch of input, handles it, dispatches the actions, and sleeps until
 //! more input or the next deadline. It performs no I/O and verifies no signature.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use jonquil_engine::{Action, Event, ExecutionJob, Message, SyncRequest, TransactionSource};
+use jonquil_engine::{Action, Event, ExecutionJob, Message, SyncRequest};
 use jonquil_follower::{ReadBarrier, ReadProof};
 use jonquil_network::FrameSender;
-use jonquil_rpc::{Admission, Feed, QueuedCall};
+use jonquil_rpc::Feed;
 use jonquil_types::metrics::ServingMetrics;
 use jonquil_types::{
     EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, ValidatorIndex, encode_large_value,
 };
 use parking_lot::RwLock;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
 use crate::Protocol;
-use crate::inbox::{Inbox, Input, Lane};
+use crate::inbox::{Consumer, Inbox, Input, Lane};
 use crate::mesh::Mesh;
 use crate::monitoring::Monitor;
+use crate::pool_thread::TransactionPorts;
 use crate::published_status::PublishedStatus;
 use crate::workers::WorkerQueues;
 
 /// The status is also published after each commit and each change of phase.
 pub const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub(crate) struct Clock {
     origin: Instant,
 }
@@ -48,8 +49,7 @@ pub(crate) struct EngineThread<P> {
     protocol: P,
     clock: Clock,
     ports: EnginePorts,
-    pending_submissions: BTreeMap<u64, oneshot::Sender<Admission>>,
-    next_token: u64,
+    transaction_ports: TransactionPorts,
     published_phase: NodePhase,
     has_voted: bool,
     status_due_at: MonotonicTime,
@@ -65,7 +65,7 @@ impl Clock {
         Now { monotonic: self.read_monotonic(), wall: Timestamp::read_system_clock() }
     }
 
-    fn read_monotonic(&self) -> MonotonicTime {
+    pub(crate) fn read_monotonic(&self) -> MonotonicTime {
         MonotonicTime(0) + self.origin.elapsed()
     }
 
@@ -88,9 +88,8 @@ impl<P: Protocol> EngineThread<P> {
         Self {
             protocol,
             clock,
+            transaction_ports: TransactionPorts::new(&ports.workers),
             ports,
-            pending_submissions: BTreeMap::new(),
-            next_token: 0,
             published_phase: NodePhase::default(),
             has_voted: false,
             status_due_at: MonotonicTime(0),
@@ -105,7 +104,7 @@ impl<P: Protocol> EngineThread<P> {
         loop {
             self.publish_status();
             let deadline = self.protocol.get_next_deadline().min(self.status_due_at);
-            if !self.ports.inbox.take_batch(self.clock.to_instant(deadline), &mut batch) {
+            if !self.ports.inbox.take_batch(Consumer::Engine, self.clock.to_instant(deadline), &mut batch) {
                 return Ok(());
             }
             // Consensus input precedes the timeout, because votes that have arrived must count against it.
@@ -126,12 +125,9 @@ impl<P: Protocol> EngineThread<P> {
             Input::Event(event, _permit) => {
                 self.ports.mesh.table.convert_event(event).map_or(Ok(()), |event| self.handle_event(event))
             }
-            Input::Submission(QueuedCall { arrival, transactions, reply, .. }) => {
-                let token = self.next_token;
-                self.next_token += 1;
-                self.pending_submissions.insert(token, reply);
-                let submitter = arrival.into_submitter();
-                self.handle_event(Event::Submit { token, submitter, transactions })
+            Input::Submission(call) => {
+                let event = self.transaction_ports.open_call(call);
+                self.handle_event(event)
             }
         }
     }
@@ -159,19 +155,15 @@ impl<P: Protocol> EngineThread<P> {
                 queue_message(&mut self.ports.frame_sender, to, &message);
             }
             Action::SetPeers(table) => self.ports.mesh.set_table(table),
-            Action::VerifyTransactions { source, transactions } => {
-                let queue = match source {
-                    TransactionSource::Submission { .. } => &workers.submissions,
-                    TransactionSource::Gossip { is_urgent: true, .. } => &workers.urgent_gossip,
-                    TransactionSource::Gossip { .. } => &workers.gossip,
-                    TransactionSource::Repair { .. } => &workers.repairs,
-                };
-                _ = queue.send((source, transactions));
+            Action::VerifyTransactions { .. } | Action::CheckFees(_) | Action::Admitted { .. } => {
+                self.transaction_ports.dispatch_action(action)
+            }
+            Action::Forward(event) => {
+                self.ports.inbox.push_inputs([(Lane::Command, Input::Event(*event, None))])
             }
             Action::VerifyCertificate { block_id, certificate } => {
                 _ = workers.certificates.send((block_id, certificate));
             }
-            Action::CheckFees(job) => _ = workers.fees.send(job),
             Action::WriteVoteLog { sequence, state } => _ = workers.vote_log.send((sequence, state)),
             Action::WriteBlockLog { sequence, record } => _ = workers.block_log.send((sequence, record)),
             Action::Execute(job) => {
@@ -190,12 +182,6 @@ impl<P: Protocol> EngineThread<P> {
             Action::Backfill(job) => _ = workers.backfill.send(job),
             Action::StoreEvidence(evidence) => {
                 self.dropped_job_count += u64::from(workers.evidence.try_send(evidence).is_err());
-            }
-            Action::Admitted { token, height, results } => {
-                if let Some(reply) = self.pending_submissions.remove(&token) {
-                    // The client may have disconnected.
-                    _ = reply.send(Admission { height, results });
-                }
             }
             Action::ReportReadQuorum { nonce, quorum } => {
                 let proof = ReadProof { nonce, path: Vec::new(), quorum };

@@ -1,5 +1,5 @@
-//! The input queue of the engine thread. Each batch takes a bounded share of every lane, most
-//! urgent first: a vote waits for at most one share of gossip, and no lane starves.
+//! The input queues of the engine thread and the pool thread. Each batch takes a bounded share of every lane of its
+//! thread, most urgent first: a vote waits for at most one share of gossip, and no lane starves.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
@@ -19,9 +19,11 @@ const GOSSIP_TRANSACTIONS_PER_WEIGHT: usize = 512;
 /// The same for the items of `Message::count_items`.
 const MESSAGE_ITEMS_PER_WEIGHT: usize = 4;
 /// Weight that one batch takes from each lane. A unit costs the engine about a microsecond.
-const BATCH_WEIGHTS: [usize; 5] = [2048, 128, 256, 512, 2048];
+const BATCH_WEIGHTS: [usize; 6] = [2048, 128, usize::MAX, 256, 512, 2048];
 /// Bounds the credits that a peer saves by leaving requests unanswered.
 const MAX_RESPONSE_CREDITS: usize = 4 * MAX_PENDING_SYNC_REQUESTS;
+const LANES: [Lane; 6] =
+    [Lane::Consensus, Lane::BlockData, Lane::Command, Lane::Gossip, Lane::Admission, Lane::Submission];
 
 /// Peer messages are bounded by their permits, submissions by their queue, and worker results by the
 /// jobs that the engine started.
@@ -31,11 +33,19 @@ pub enum Lane {
     Consensus,
     /// The bulk channel except gossip: fragments, repair and sync.
     BlockData,
+    /// From the engine to the pool thread, which takes all of them before any later lane.
+    Command,
     Gossip,
     /// Verified transactions for the mempool.
     Admission,
     /// Calls of clients. In the lane of the verifier's results, a flood of them would keep the verifier idle.
     Submission,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Consumer {
+    Engine,
+    Pool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is an event")]
@@ -48,7 +58,8 @@ pub enum Input {
 #[derive(Default)]
 pub(crate) struct Inbox {
     lanes: Mutex<Lanes>,
-    input_added: Condvar,
+    /// Indexed by `Consumer`.
+    input_added: [Condvar; 2],
     /// The times of the unanswered sync requests, oldest first, by mesh index.
     response_credits: Mutex<BTreeMap<ValidatorIndex, Vec<Instant>>>,
 }
@@ -57,8 +68,9 @@ pub(crate) struct Inbox {
 #[derive(Default)]
 pub struct Lanes {
     /// The lanes before `Lane::Submission`.
-    queues: [VecDeque<Input>; 4],
+    queues: [VecDeque<Input>; 5],
     submissions: CallQueue,
+    has_pool_thread: bool,
     is_closed: bool,
 }
 
@@ -74,7 +86,7 @@ impl Lane {
 
     /// Returns the lane of the event that a peer's frame has become.
     pub fn for_peer_event(event: &Event) -> Self {
-        let Event::Message { message, .. } = event else { return Self::Gossip };
+        let Event::Message { message, .. } = event else { return Self::BlockData };
         match message.as_message() {
             message if message.get_channel() == Channel::Consensus => Self::Consensus,
             Message::Gossip(_) => Self::Gossip,
@@ -110,7 +122,19 @@ impl Input {
 
 impl Lanes {
     pub fn is_empty(&self) -> bool {
-        self.queues.iter().all(VecDeque::is_empty) && self.submissions.is_empty()
+        !self.has_input(Consumer::Engine)
+    }
+
+    fn get_consumer(&self, lane: Lane) -> Consumer {
+        let is_for_engine = !self.has_pool_thread || matches!(lane, Lane::Consensus | Lane::BlockData);
+        if is_for_engine { Consumer::Engine } else { Consumer::Pool }
+    }
+
+    fn has_input(&self, consumer: Consumer) -> bool {
+        LANES.into_iter().filter(|lane| self.get_consumer(*lane) == consumer).any(|lane| match lane {
+            Lane::Submission => !self.submissions.is_empty(),
+            _ => !self.queues[lane as usize].is_empty(),
+        })
     }
 
     /// `Input::Submission` and `Lane::Submission` occur only together.
@@ -131,9 +155,14 @@ impl Lanes {
     }
 
     pub fn take_batch(&mut self, batch: &mut Vec<(Lane, Input)>) {
-        for lane in [Lane::Consensus, Lane::BlockData, Lane::Gossip, Lane::Admission, Lane::Submission] {
+        self.take_consumer_batch(Consumer::Engine, batch);
+    }
+
+    fn take_consumer_batch(&mut self, consumer: Consumer, batch: &mut Vec<(Lane, Input)>) {
+        for lane in LANES {
             let mut taken_weight = 0;
-            while taken_weight < BATCH_WEIGHTS[lane as usize]
+            while self.get_consumer(lane) == consumer
+                && taken_weight < BATCH_WEIGHTS[lane as usize]
                 && let Some(input) = self.pop_input(lane)
             {
                 taken_weight += input.get_weight();
@@ -144,15 +173,23 @@ impl Lanes {
 }
 
 impl Inbox {
-    /// Never blocks, and wakes the engine thread at most once.
+    /// Passes the lanes from `Lane::Command` on to `Consumer::Pool`. Call it before the engine thread starts.
+    pub(crate) fn add_pool_thread(&self) {
+        self.lanes.lock().has_pool_thread = true;
+    }
+
+    /// Never blocks, and wakes each thread at most once.
     pub(crate) fn push_inputs(&self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
         let mut lanes = self.lanes.lock();
         if lanes.is_closed {
             return;
         }
         lanes.push_inputs(inputs);
+        let input_flags = [Consumer::Engine, Consumer::Pool].map(|consumer| lanes.has_input(consumer));
         drop(lanes);
-        self.input_added.notify_one();
+        for (condition, _) in self.input_added.iter().zip(input_flags).filter(|(_, has_input)| *has_input) {
+            condition.notify_one();
+        }
     }
 
     /// Call it before a sync request is sent to `peer`.
@@ -180,17 +217,23 @@ impl Inbox {
     }
 
     /// Waits for input until `deadline` and appends one batch. Returns `false` once the inbox is closed.
-    pub(crate) fn take_batch(&self, deadline: Instant, batch: &mut Vec<(Lane, Input)>) -> bool {
+    pub(crate) fn take_batch(
+        &self,
+        consumer: Consumer,
+        deadline: Instant,
+        batch: &mut Vec<(Lane, Input)>,
+    ) -> bool {
         let mut lanes = self.lanes.lock();
-        self.input_added.wait_while_until(&mut lanes, |lanes| !lanes.is_closed && lanes.is_empty(), deadline);
-        lanes.take_batch(batch);
+        let is_idle = |lanes: &mut Lanes| !lanes.is_closed && !lanes.has_input(consumer);
+        self.input_added[consumer as usize].wait_while_until(&mut lanes, is_idle, deadline);
+        lanes.take_consumer_batch(consumer, batch);
         !lanes.is_closed
     }
 
     /// Drops all present and future input.
     pub(crate) fn close_inbox(&self) {
         *self.lanes.lock() = Lanes { is_closed: true, ..Lanes::default() };
-        self.input_added.notify_all();
+        self.input_added.iter().for_each(|condition| _ = condition.notify_all());
     }
 }
 
@@ -269,7 +312,7 @@ pub(crate) mod tests {
             inbox.push_inputs((0..1_000).map(|_| (lane, Input::Event(Event::Timeout, None))));
         }
         let mut batch = Vec::new();
-        assert!(inbox.take_batch(Instant::now(), &mut batch));
+        assert!(inbox.take_batch(Consumer::Engine, Instant::now(), &mut batch));
         let runs: Vec<_> =
             batch.chunk_by(|left, right| left.0 == right.0).map(|run| (run[0].0, run.len())).collect();
         assert_eq!(
@@ -278,6 +321,6 @@ pub(crate) mod tests {
         );
 
         inbox.close_inbox();
-        assert!(!inbox.take_batch(Instant::now(), &mut batch));
+        assert!(!inbox.take_batch(Consumer::Engine, Instant::now(), &mut batch));
     }
 }

@@ -27,6 +27,7 @@ mod memory_limit;
 mod mesh;
 mod monitoring;
 mod node;
+mod pool_thread;
 mod process;
 mod proof_exchange;
 mod protocol;

@@ -1,6 +1,6 @@
 //! What the engine thread drives.
 
-use jonquil_engine::{Action, Engine, Event, SyncResponse};
+use jonquil_engine::{Action, Engine, Event, IngressWorker, SyncResponse};
 use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now};
 
 pub type ResponseFilter = Box<dyn FnMut(SyncResponse) -> SyncResponse + Send>;
@@ -25,6 +25,11 @@ pub trait Protocol: Send + 'static {
         self.get_engine().get_status()
     }
 
+    /// As [`Engine::detach_ingress`]. A wrapper keeps the ingress, so that it also sees its events and actions.
+    fn detach_ingress(&mut self) -> Option<IngressWorker> {
+        None
+    }
+
     /// Returns the function through which the serving thread passes its answers to `Action::Serve`.
     fn create_response_filter(&self) -> ResponseFilter {
         Box::new(|response| response)
@@ -42,5 +47,9 @@ impl Protocol for Engine {
 
     fn get_engine(&self) -> &Engine {
         self
+    }
+
+    fn detach_ingress(&mut self) -> Option<IngressWorker> {
+        Engine::detach_ingress(self)
     }
 }

@@ -16,6 +16,7 @@ use crate::inbound::MessageDecoder;
 use crate::inbox::Inbox;
 use crate::mesh::{Mesh, build_network_config, log_membership};
 use crate::node::{NodeBase, Observers, Role, ShutdownPort, ValidatorRole};
+use crate::pool_thread::{MIN_POOL_THREAD_CORES, PoolThread, TransactionPorts};
 use crate::proof_exchange::MeshProofs;
 use crate::threads::ThreadPriority;
 use crate::workers::{ServingPort, WorkerContext, spawn_workers};
@@ -37,7 +38,7 @@ impl Node {
             Arc::new(MeshProofs { history: table.get_history().clone().into(), inbox: inbox.clone() });
         let network = start_network(home, &table, &verifier, &inbox, &proofs)?;
         let network_heartbeats = network.get_thread_heartbeats().to_vec();
-        let [frame_sender, sync_sender, page_sender] = [(); 3].map(|()| network.create_sender());
+        let [frame_sender, pool_sender, sync_sender, page_sender] = [(); 4].map(|()| network.create_sender());
         let (section, membership) = (home.config.network.clone(), network.get_membership());
         let role = build_role(&table, network, &inbox);
         let read_barrier = role.read_barrier.clone();
@@ -58,7 +59,7 @@ impl Node {
         );
         let submission_thread_count = jonquil_engine::count_submission_threads(config.core_count);
         let engine = Engine::new(config, &home.genesis, key, boot_state, rand::random(), clock.read_now());
-        let protocol = wrap_engine(engine);
+        let mut protocol = wrap_engine(engine);
         let context = WorkerContext {
             transaction_verifier,
             submission_thread_count,
@@ -83,6 +84,23 @@ impl Node {
             Ok(())
         })?;
         let workers = spawn_workers(&mut node.threads, workers, context)?;
+        if crate::config::count_cores() >= MIN_POOL_THREAD_CORES
+            && let Some(worker) = protocol.detach_ingress()
+        {
+            inbox.add_pool_thread();
+            let ports = TransactionPorts::new(&workers);
+            let thread = PoolThread {
+                worker,
+                clock: clock.clone(),
+                inbox: inbox.clone(),
+                frame_sender: pool_sender,
+                ports,
+            };
+            node.threads.spawn_watched_thread("pool", ThreadPriority::Normal, move |heartbeat| {
+                thread.run_until_closed(heartbeat);
+                Ok(())
+            })?;
+        }
         let shutdown_readiness = Arc::new(Notify::new());
         node.shutdown_port =
             Some(ShutdownPort { inbox: inbox.clone(), readiness: shutdown_readiness.clone() });

@@ -50,7 +50,7 @@ const MAX_QUEUED_CHECKPOINTS: usize = 4;
 /// Limit on the responses of one serving thread to all peers together, so that requests cannot fill the uplink.
 const MAX_SERVED_BYTES_PER_SECOND: f64 = 48e6;
 
-type VerificationQueue = Sender<(TransactionSource, Vec<Transaction>)>;
+pub(crate) type VerificationQueue = Sender<(TransactionSource, Vec<Transaction>)>;
 
 pub(crate) struct WorkerQueues {
     pub(crate) vote_log: Sender<(u64, SigningState)>,

@@ -24,20 +24,21 @@ fn measure_block(criterion: &mut Criterion) {
     let mut network = Network::new(100);
     network.fill_mempools(&pending, |node, _| node == 0);
     let (topology, reachable, node) = (network.topology, network.reachable, &mut network.nodes[0]);
-    let (proposer, mempool) = (&mut node.propagator, &mut node.mempool);
+    node.mempool.store.publish_changes();
+    let (proposer, store) = (&mut node.propagator, &node.mempool.store.create_reader());
 
     criterion.bench_function("encode", |bencher| {
-        bencher.iter(|| proposer.encode_announcement(block.clone(), mempool))
+        bencher.iter(|| proposer.encode_announcement(block.clone(), store))
     });
 
-    let encoded = proposer.encode_announcement(block.clone(), mempool);
+    let encoded = proposer.encode_announcement(block.clone(), store);
     let proposal = sign_proposal(0, Round(0), block.get_id(), encoded.get_commitment());
     let (now, mut actions) = (Now::default(), Vec::new());
     proposer.send_proposal(
         proposal,
         encoded,
         Round(0),
-        &mut Context { now, mempool, reachable: &reachable, actions: &mut actions },
+        &mut Context { now, store, reachable: &reachable, actions: &mut actions },
     );
     // Every second shard of the last group, so that half of those that decode are recovery shards.
     let bundles: Vec<(_, PropagationMessage)> = actions
@@ -53,7 +54,7 @@ fn measure_block(criterion: &mut Criterion) {
         (Propagator::new(PropagationConfig::default(), topology.clone(), to_index(76), 0), bundles.clone())
     };
     let mut reconstruct_block = |(mut propagator, bundles): (Propagator, Vec<_>)| {
-        let context = &mut Context { now, mempool, reachable: &reachable, actions: &mut Vec::new() };
+        let context = &mut Context { now, store, reachable: &reachable, actions: &mut Vec::new() };
         propagator.admit_proposal(&proposal, context);
         bundles.into_iter().for_each(|(from, message)| propagator.handle_message(from, message, context));
         assert!(matches!(context.actions.last(), Some(PropagationAction::BlockReady(_))));

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use jonquil_mempool::Mempool;
+use jonquil_mempool::{StoreIndex, TransactionStore};
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
 use jonquil_types::{
     Block, BlockError, BlockMetadata, Fragment, Hash, Header, Transaction, TransactionId,
@@ -117,7 +117,7 @@ impl PartialFragment {
 
 impl Assembly {
     /// `announcement` must come from [`Announcement::from_payload`], which checks its lengths.
-    pub fn new(announcement: Announcement, mempool: &Mempool) -> Self {
+    pub fn new(announcement: Announcement, store: &TransactionStore) -> Self {
         let Announcement { header, metadata, scheme, short_ids, fragment_hashes } = announcement;
         let build_fragment = |index: usize| {
             let start = index * FRAGMENT_TRANSACTIONS;
@@ -140,27 +140,27 @@ impl Assembly {
             has_forged_signature: false,
             changes: Changes { has_new_content: true, has_proven_content: true, collision_count: 0 },
         };
-        assembly.search_mempool(&indexes, mempool);
+        assembly.search_store(&indexes, store);
         assembly
     }
 
-    /// Fills the missing slots of the fragments at `indexes` from `mempool`.
-    pub fn search_mempool(&mut self, indexes: &[usize], mempool: &Mempool) {
-        indexes.chunks(SEARCH_BATCH_FRAGMENTS).for_each(|batch| self.search_batch(batch, mempool));
+    /// Fills the missing slots of the fragments at `indexes` from `store`.
+    pub fn search_store(&mut self, indexes: &[usize], store: &TransactionStore) {
+        indexes
+            .chunks(SEARCH_BATCH_FRAGMENTS)
+            .for_each(|batch| self.search_batch(batch, &store.lock_index()));
     }
 
-    fn search_batch(&mut self, indexes: &[usize], mempool: &Mempool) {
+    fn search_batch(&mut self, indexes: &[usize], store: &StoreIndex) {
         let (mut positions, mut searched) = (Vec::new(), Vec::new());
         for &index in indexes {
             let FragmentState::Partial(partial) = &mut self.fragments[index] else { continue };
             searched.push((index, partial.missing_mask));
             if partial.stage == Stage::Identified {
                 for slot in iter_slots(partial.missing_mask) {
-                    if let Some(transaction) = mempool.get_transaction(&partial.ids[slot]) {
-                        partial.fill_slot(slot, Transaction::clone(transaction));
-                    } else if let Some(transaction) = mempool.get_unverified(&partial.ids[slot]) {
+                    if let Some((transaction, is_verified)) = store.find_transaction(&partial.ids[slot]) {
                         partial.fill_slot(slot, transaction.clone());
-                        partial.unverified_mask |= 1 << slot;
+                        partial.unverified_mask |= u64::from(!is_verified) << slot;
                     }
                 }
             } else {
@@ -169,26 +169,26 @@ impl Assembly {
             }
         }
         let prefixes: Vec<u32> = positions.iter().map(|&position| self.short_ids[position].prefix).collect();
-        mempool.visit_candidates(&prefixes, |query, candidate| {
+        store.visit_candidates(&prefixes, |query, candidate| {
             self.match_candidate(positions[query], candidate)
         });
-        positions.into_iter().for_each(|position| self.search_unverified(position, mempool));
+        positions.into_iter().for_each(|position| self.search_unverified(position, store));
         for (index, previous_missing_mask) in searched {
             if self.get_partial(index).is_some_and(|partial| partial.missing_mask != previous_missing_mask) {
                 self.changes.has_new_content = true;
-                self.prove_fragment(index, mempool);
+                self.prove_fragment(index, store);
             }
         }
     }
 
-    fn search_unverified(&mut self, position: usize, mempool: &Mempool) {
+    fn search_unverified(&mut self, position: usize, store: &StoreIndex) {
         let (index, slot_mask) = (position / FRAGMENT_TRANSACTIONS, 1 << (position % FRAGMENT_TRANSACTIONS));
         if let FragmentState::Partial(partial) = &mut self.fragments[index]
             && partial.missing_mask & slot_mask != 0
         {
             // `prove_fragment` ignores the mark if the transaction has been verified by then.
             partial.unverified_mask |= slot_mask;
-            for candidate in mempool.iter_unverified_candidates(self.short_ids[position].prefix) {
+            for candidate in store.iter_unverified_candidates(self.short_ids[position].prefix) {
                 self.match_candidate(position, candidate);
             }
         }
@@ -218,7 +218,7 @@ impl Assembly {
     }
 
     /// Compares a fragment that has no missing slot with its hash.
-    fn prove_fragment(&mut self, index: usize, mempool: &Mempool) {
+    fn prove_fragment(&mut self, index: usize, store: &StoreIndex) {
         let FragmentState::Partial(partial) = &mut self.fragments[index] else { return };
         if partial.missing_mask != 0 {
             return;
@@ -234,7 +234,7 @@ impl Assembly {
         for transaction in iter_slots(partial.unverified_mask).map(|slot| &fragment.get_transactions()[slot])
         {
             let id = transaction.get_id();
-            if mempool.get_transaction(&id).is_none() && self.unverified_ids.insert(id) {
+            if !store.is_verified(&id) && self.unverified_ids.insert(id) {
                 self.verification_queue.push(transaction.clone());
             }
         }
@@ -243,7 +243,7 @@ impl Assembly {
     }
 
     /// Takes from `reply` what the announcement confirms. A rejected reply removes nothing.
-    pub fn accept_reply(&mut self, reply: FragmentReply, mempool: &Mempool) -> ReplyOutcome {
+    pub fn accept_reply(&mut self, reply: FragmentReply, store: &TransactionStore) -> ReplyOutcome {
         let index = usize::from(reply.index);
         let Some(FragmentState::Partial(partial)) = self.fragments.get_mut(index) else {
             return ReplyOutcome::default();
@@ -295,7 +295,7 @@ impl Assembly {
         if has_new_ids || outcome.accepted_count > 0 {
             self.changes.has_new_content = true;
             self.changes.has_proven_content |= has_new_ids;
-            self.prove_fragment(index, mempool);
+            self.prove_fragment(index, &store.lock_index());
         }
         outcome
     }

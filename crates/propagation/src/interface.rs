@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use jonquil_mempool::Mempool;
+use jonquil_mempool::TransactionStore;
 use jonquil_types::{Block, BlockId, Height, Now, Transaction, ValidatorIndex};
 
 use crate::PropagationMessage;
 
 pub struct Context<'a> {
     pub now: Now,
-    pub mempool: &'a mut Mempool,
+    pub store: &'a TransactionStore,
     /// The flags are indexed by validator, and the own one is true.
     pub reachable: &'a [bool],
     pub actions: &'a mut Vec<PropagationAction>,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_mempool::Mempool;
+use jonquil_mempool::TransactionStore;
 use jonquil_types::{
     Block, BlockId, Counters, Height, MonotonicTime, Proposal, Round, SignedProposal, Topology,
     TransactionId, ValidatorIndex, VerifiedTransaction,
@@ -64,8 +64,12 @@ impl Propagator {
 
     /// Prepares a proposal of `block`. The caller signs the commitment, and makes that durable,
     /// before it calls [`Self::send_proposal`].
-    pub fn encode_announcement(&mut self, block: Arc<Block>, mempool: &Mempool) -> EncodedAnnouncement {
-        let payload = build_payload(&block, &self.environment, mempool.get_prefix_bits());
+    pub fn encode_announcement(
+        &mut self,
+        block: Arc<Block>,
+        store: &TransactionStore,
+    ) -> EncodedAnnouncement {
+        let payload = build_payload(&block, &self.environment, store.get_prefix_bits());
         EncodedAnnouncement::new(block, &payload, self.code)
     }
 
@@ -232,7 +236,7 @@ impl Propagator {
         let held = self.store.get_held_block(key);
         let is_own_block = held.as_ref().is_some_and(|held| held.budget.is_some());
         let payload = held.filter(|_| is_usable).map_or_else(Vec::new, |held| {
-            held.get_payload(&self.environment, context.mempool.get_prefix_bits()).to_vec()
+            held.get_payload(&self.environment, context.store.get_prefix_bits()).to_vec()
         });
         let sent_bytes =
             context.send_message(requester, PropagationMessage::AnnouncementReply { key, proposal, payload });

@@ -98,7 +98,7 @@ impl Reconstruction {
                 let builder = announcement.header.proposer;
                 self.schedule.proposer =
                     self.schedule.proposer.or(environment.is_peer(builder).then_some(builder));
-                let mut assembly = Box::new(Assembly::new(announcement, context.mempool));
+                let mut assembly = Box::new(Assembly::new(announcement, context.store));
                 for fragment in early_fragments.values() {
                     apply_broadcast_fragment(&mut assembly, fragment, environment, context);
                 }
@@ -154,7 +154,7 @@ impl Reconstruction {
         let mut round_trip = None;
         for reply in replies {
             let (index, is_deferred) = (reply.index.into(), reply.is_deferred);
-            let outcome = assembly.accept_reply(reply, context.mempool);
+            let outcome = assembly.accept_reply(reply, context.store);
             let statistics = &mut environment.statistics;
             statistics.repaired_txs += outcome.accepted_count as u64;
             if self.schedule.proposer == Some(from) {
@@ -254,7 +254,7 @@ impl Reconstruction {
         if let Some(signer) = self.announcer.filter(|_| self.has_sent_request)
             && assembly.has_false_short_ids(
                 &block,
-                context.mempool.get_prefix_bits(),
+                context.store.get_prefix_bits(),
                 environment.config.short_id_keyed_bits,
             )
         {
@@ -269,7 +269,7 @@ impl Reconstruction {
         let is_poll_due = self.poll_at <= now;
         let is_due = |index: &usize| is_poll_due || self.schedule.is_due(*index, assembly, now);
         let indexes: Vec<usize> = assembly.iter_unproven_indexes().filter(is_due).collect();
-        assembly.search_mempool(&indexes, context.mempool);
+        assembly.search_store(&indexes, context.store);
         for (peer, fragments) in self.schedule.plan_requests(&indexes, assembly, environment, context) {
             self.has_sent_request = true;
             context.send_message(peer, PropagationMessage::RepairRequest { key: self.key, fragments });
@@ -299,7 +299,7 @@ fn apply_broadcast_fragment(
     };
     let slot_mask = build_slot_mask(transactions.len());
     let reply = FragmentReply { slot_mask, transactions, ..FragmentReply::new_empty(fragment.index) };
-    let outcome = assembly.accept_reply(reply, context.mempool);
+    let outcome = assembly.accept_reply(reply, context.store);
     environment.statistics.fragment_broadcast_txs += outcome.accepted_count as u64;
     environment.statistics.rejected_copies += u64::from(outcome.is_rejected);
 }

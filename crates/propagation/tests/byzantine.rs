@@ -5,10 +5,10 @@ mod support;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_mempool::{Mempool, MempoolConfig};
+use jonquil_mempool::StoreWriter;
 use jonquil_propagation::*;
 use jonquil_types::limits::{MAX_BLOCK_TRANSACTIONS, MAX_HEIGHT_WINDOW};
-use jonquil_types::{Block, BlockId, Height, Priority, Round, encode_value};
+use jonquil_types::{Block, BlockId, Height, Round, encode_value};
 use support::fixtures::*;
 use support::{Network, deliver_message, to_index};
 
@@ -198,7 +198,7 @@ fn unverified_gossip_needs_no_repair_and_hides_no_forged_signature() {
             transactions[100] = forge_transaction(&transactions[100]);
         }
         for node in &mut network.nodes {
-            transactions.iter().for_each(|transaction| node.mempool.hold_unverified(transaction));
+            transactions.iter().for_each(|transaction| node.mempool.store.hold_unverified(transaction));
         }
         network.propose_block(0, &build_unverified_block(transactions));
         network.run_for_millis(2000);
@@ -214,7 +214,10 @@ fn unverified_gossip_needs_no_repair_and_hides_no_forged_signature() {
 fn decided_block_is_rebuilt_from_unverified_gossip_without_a_signature_check() {
     let (mut network, block) = (Network::new(4), build_block(get_transactions(300)));
     for node in &mut network.nodes {
-        block.get_transactions().iter().for_each(|transaction| node.mempool.hold_unverified(transaction));
+        block
+            .get_transactions()
+            .iter()
+            .for_each(|transaction| node.mempool.store.hold_unverified(transaction));
     }
     network.call_propagator(1, |propagator, context| {
         propagator.require_block(block.get_height(), block.get_id(), vec![to_index(0)], context);
@@ -461,9 +464,8 @@ fn signer_of_short_ids_with_a_narrow_prefix_is_reported() {
     for (prefix_bits, expected) in [(32, vec![]), (16, vec![to_index(0)])] {
         let (mut network, block) = (Network::new(4), build_block(get_transactions(100)));
         network.fill_mempools(get_transactions(100), |_, position| position > 0);
-        let mempool =
-            Mempool::new(MempoolConfig { prefix_bits, ..MempoolConfig::default() }, |_| Priority::Normal, 0);
-        let encoded = network.nodes[0].propagator.encode_announcement(block.clone(), &mempool);
+        let store = StoreWriter::new(prefix_bits, 0).create_reader();
+        let encoded = network.nodes[0].propagator.encode_announcement(block.clone(), &store);
         network.propose_announcement(0, block.get_id(), encoded);
         network.run_for_millis(1000);
         network.assert_ready(&block, 1..4);

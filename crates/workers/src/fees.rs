@@ -59,7 +59,7 @@ impl<A: Application> FeeWorker<A> {
             FeeJob::Audit(transactions) => FeeReport::Audit(read_funding(&transactions)),
             FeeJob::Preparation(_) => FeeReport::Preparation,
             FeeJob::Proposal { ancestors, draft } if self.is_certain(&ancestors, &draft) => {
-                FeeReport::Proposal { draft_id: draft.get_id(), block: draft, unpaid_ids: Vec::new() }
+                FeeReport::Proposal { block: draft, unpaid_ids: Vec::new() }
             }
             FeeJob::Proposal { ancestors, draft } => {
                 let (overlays, committed) = (self.overlays.clone(), self.committed.clone());
@@ -109,20 +109,16 @@ impl<A: Application> FeeWorker<A> {
         ancestors: &[Arc<Block>],
         draft: Arc<Block>,
     ) -> FeeReport {
-        let (draft_id, mut block, mut unpaid_ids) = (draft.get_id(), draft, Vec::new());
+        let (mut block, mut unpaid_ids) = (draft, Vec::new());
         let Some(ancestors) = self.list_ancestors(state, ancestors, &block) else {
-            return FeeReport::Proposal {
-                draft_id,
-                block: remove_transactions(&block, repeat(true)),
-                unpaid_ids,
-            };
+            return FeeReport::Proposal { block: remove_transactions(&block, repeat(true)), unpaid_ids };
         };
         // A verdict holds only for the exact block, because a removal changes what the later transactions find.
         for _ in 0..MAX_CHECK_COUNT {
             let verdicts = (overlays.find_unpaid::<A>(&ancestors, &block, state))
                 .unwrap_or_else(|| A::find_unpaid(state, &ancestors, &block));
             if verdicts.iter().all(|verdict| *verdict == FeeVerdict::Paid) {
-                return FeeReport::Proposal { draft_id, block, unpaid_ids };
+                return FeeReport::Proposal { block, unpaid_ids };
             }
             unpaid_ids.extend(iter_unpaid_ids(&block, &verdicts));
             let pairs = verdicts.into_iter().zip(A::find_changed_grants(&ancestors, &block));
@@ -131,7 +127,7 @@ impl<A: Application> FeeWorker<A> {
         }
         // The uncertain transactions stay in the pool for a later block.
         let block = remove_transactions(&block, A::find_uncertain(state, &ancestors, &block));
-        FeeReport::Proposal { draft_id, block, unpaid_ids }
+        FeeReport::Proposal { block, unpaid_ids }
     }
 }
 

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use jonquil_engine::{Event, Message};
 use jonquil_exchange::{Operation, Payload};
-use jonquil_mempool::{Mempool, MempoolConfig};
+use jonquil_mempool::{StoreWriter, TransactionStore};
 use jonquil_propagation::{
     Announcement, BlockKey, Context, EncodedAnnouncement, ErasureCode, PropagationAction, PropagationConfig,
     PropagationMessage, Propagator,
 };
 use jonquil_types::{
-    Block, BlockMetadata, BlockPosition, Height, Now, Priority, Proposal, Round, SignedProposal, SignedVote,
-    Timestamp, Topology, Transaction, ValidatorIndex, ValidityWindow, Vote, encode_value,
+    Block, BlockMetadata, BlockPosition, Height, Now, Proposal, Round, SignedProposal, SignedVote, Timestamp,
+    Topology, Transaction, ValidatorIndex, ValidityWindow, Vote, encode_value,
 };
 use rand::RngExt;
 
@@ -55,7 +55,7 @@ pub(super) struct Forgery {
 pub(super) struct Forger {
     propagator: Propagator,
     /// Stays empty; the propagator's interface requires it.
-    mempool: Mempool,
+    store: TransactionStore,
     pub code: ErasureCode,
     blocks: BTreeMap<BlockKey, Bodies>,
     /// The engine's recent proposals, and whether a forgery replaced each.
@@ -81,7 +81,7 @@ impl Forger {
         Self {
             code: ErasureCode::new(&topology),
             propagator: Propagator::new(PropagationConfig::default(), topology, own_index, seed),
-            mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, seed),
+            store: StoreWriter::new(u32::BITS, seed).create_reader(),
             blocks: BTreeMap::new(),
             engine_proposals: Vec::new(),
         }
@@ -104,7 +104,7 @@ impl Forger {
         let mut actions = Vec::new();
         call(
             &mut self.propagator,
-            &mut Context { now, mempool: &mut self.mempool, reachable, actions: &mut actions },
+            &mut Context { now, store: &self.store, reachable, actions: &mut actions },
         );
         let to_outgoing = |action| match action {
             PropagationAction::Send { to, message } => Some(Outgoing::new(to, Message::Propagation(message))),
@@ -211,7 +211,7 @@ impl ByzantineEngine {
             propagator.handle_timeout(&mut Context {
                 now,
                 reachable,
-                mempool: context.mempool,
+                store: context.store,
                 actions: context.actions,
             });
         });

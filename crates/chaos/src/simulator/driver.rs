@@ -204,7 +204,7 @@ impl Simulation<'_> {
                 }
                 self.set_peer_table(node, table)
             }
-            Action::RecordTimeline(_) | Action::ReportReadQuorum { .. } => {}
+            Action::Forward(_) | Action::RecordTimeline(_) | Action::ReportReadQuorum { .. } => {}
             Action::StoreEvidence(evidence) => {
                 if let Err(error) = self.get_process_mut(node).workers.evidence.insert_evidence(evidence) {
                     return self.handle_worker_error(node, error.into());

@@ -248,10 +248,12 @@ fn draw_roles(count: usize, faults: &[Fault], options: &RunOptions, rng: &mut Ch
 
 fn draw_engine_config(faults: &[Fault], options: &RunOptions, rng: &mut ChaCha8Rng) -> EngineConfig {
     let mut config = EngineConfig::default();
-    // The unused draws keep the rest of the plan of each recorded seed.
-    _ = rng.random_ratio(7, 8);
+    let mut delay_us = if rng.random_ratio(7, 8) { 0 } else { 1000 };
     config.sync.snapshot_threshold = Some(choose_item(rng, &[2, 4, 8, 1024]));
-    _ = [16, 16, 8].map(|denominator| rng.random_ratio(1, denominator));
+    for (denominator, extra_us) in [(16, 3000), (16, 20_000), (8, 200)] {
+        delay_us += if rng.random_ratio(1, denominator) { extra_us } else { 0 };
+    }
+    config.ingress_delay = Duration::from_micros(delay_us);
     if faults.contains(&Fault::NarrowShortIds) {
         config.mempool.prefix_bits = rng.random_range(1..=3);
         config.propagation.short_id_keyed_bits = rng.random_range(0..=2);

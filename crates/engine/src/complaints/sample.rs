@@ -39,15 +39,15 @@ impl Sample {
         for ((index, transaction), availability) in members.zip(mempool.list_availabilities(&ids)) {
             let Some(availability) = availability else { continue };
             // This pool knows that a removal cannot pay only if it has drafted or audited it.
-            let is_unpaid = receipts.get_receipt(index).is_some_and(|it| mempool.is_unpaid_receipt(it));
+            let is_unpaid = receipts.get_receipt(index).is_some_and(|it| mempool.rules.is_unpaid_receipt(it));
             if !availability.is_dependent && !is_unpaid {
                 let (valid_from, priority) =
-                    (transaction.get_window().valid_from, mempool.classify_transaction(transaction));
+                    (transaction.get_window().valid_from, mempool.rules.classify_transaction(transaction));
                 sample.transactions.push(SampledTransaction { index, valid_from, priority, availability });
             }
             sample.byte_count += transaction.get_size() * stride;
-            sample.work += mempool.compute_work(transaction) * stride as u64;
-            sample.cost += mempool.compute_cost(transaction) * stride as u32;
+            sample.work += mempool.rules.compute_work(transaction) * stride as u64;
+            sample.cost += mempool.rules.compute_cost(transaction) * stride as u32;
         }
         sample
     }
@@ -108,7 +108,7 @@ impl Sample {
         let (transactions, mut signers, mut start) = (block.get_transactions(), HashSet::new(), 0);
         members.retain(|member| {
             let preceding = &transactions[std::mem::replace(&mut start, member.index)..member.index];
-            let is_normal = |it: &&Transaction| mempool.classify_transaction(it) == Priority::Normal;
+            let is_normal = |it: &&Transaction| mempool.rules.classify_transaction(it) == Priority::Normal;
             signers.extend(preceding.iter().filter(is_normal).map(Transaction::get_signer));
             !signers.contains(&transactions[member.index].get_signer())
         });

@@ -13,6 +13,7 @@ use jonquil_types::{
 };
 
 use super::*;
+use crate::context::Context;
 use crate::{EngineConfig, PeerTable};
 
 const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
@@ -72,7 +73,13 @@ impl Fixture {
             Height(0),
         );
         Self {
-            complaints: Complaints::new(&Context::new(EngineConfig::default(), &genesis, table, 0, now)),
+            complaints: Complaints::new(&IngressContext::new(&Context::new(
+                EngineConfig::default(),
+                &genesis,
+                table,
+                0,
+                now,
+            ))),
             mempool: build_mempool(),
             receipts: Receipts::default(),
             work_limit: u64::MAX,
@@ -264,7 +271,7 @@ fn block_that_omits_cancels_is_blamed_although_it_is_a_third_full() {
     let (cancels, orders) = (sign_transactions(0..40, b"cancel"), sign_transactions(40..500, b"order"));
     let is_blamed = |limit_factor| {
         is_repeated_turn_blamed(|fixture| {
-            let work: u64 = orders.iter().map(|order| fixture.mempool.compute_work(order)).sum();
+            let work: u64 = orders.iter().map(|order| fixture.mempool.rules.compute_work(order)).sum();
             fixture.work_limit = limit_factor * work;
             fixture.insert_from_origins(&[&cancels[..], &orders].concat(), &[0, 2, 3]);
             fixture.advance_time(Duration::from_millis(5));

@@ -15,6 +15,7 @@ use jonquil_types::{
 use super::{Consensus, Parts};
 use crate::complaints::Observation;
 use crate::context::Context;
+use crate::ingress::Command;
 use crate::pipeline::Commit;
 use crate::{Action, Message, Misbehavior};
 
@@ -36,7 +37,7 @@ pub(super) struct Suspicions {
     released_at: MonotonicTime,
     /// From when a proposer could build on the tip. An earlier delay is the fault of an ancestor's proposer.
     tip_ready_at: MonotonicTime,
-    censored_since: Option<MonotonicTime>,
+
     /// The round trips between regions that the repair of the tip may have taken.
     tip_repair_count: u32,
 }
@@ -124,7 +125,7 @@ impl Consensus {
         {
             return;
         }
-        self.complaints.add_complaint(signer, self.current.height);
+        context.push_command(Command::AddComplaint { proposer: signer, height: self.current.height });
         if context.quarantine_peer(signer, Misbehavior::ConflictingProposals) {
             let mut to = context.peers.list_connected();
             to.retain(|peer| !context.is_session_refused(*peer));
@@ -171,24 +172,20 @@ impl Consensus {
             commit.reconstructed_at.is_some_and(|it| it.monotonic - commit.arrived_at > ESCALATION_DELAY);
         self.suspicions.tip_repair_count =
             u32::from(is_repaired) + u32::from(commit.false_announcer.is_some());
-        let is_censoring = self.complaints.record_block(
-            &commit.certified.block,
-            &commit.output.receipts,
+        let (block, output) = (commit.certified.block.clone(), commit.output.clone());
+        parts.context.push_command(Command::ReviewBlock {
+            block,
+            output,
             observation,
-            parts.mempool,
-        );
-        commit.false_announcer.inspect(|signer| self.complaints.add_complaint(*signer, certified.height));
-        self.suspicions.censored_since =
-            is_censoring.then(|| self.suspicions.censored_since.unwrap_or(self.current.started_at));
+            started_at: self.current.started_at,
+        });
+        if let Some(proposer) = commit.false_announcer {
+            parts.context.push_command(Command::AddComplaint { proposer, height: certified.height });
+        }
         let is_first_proposal = commit.certified.block.get_header().round == certified.round;
         let ready_at = commit.reconstructed_at.filter(|_| is_first_proposal).unwrap_or(parts.context.now);
         self.suspicions.tip_ready_at = self.suspicions.tip_ready_at.max(ready_at.monotonic);
         precommits
-    }
-
-    /// If the newest blocks were late and almost empty, returns the time of the commit before them.
-    pub(crate) fn get_censorship_start(&self) -> Option<MonotonicTime> {
-        self.suspicions.censored_since
     }
 
     /// Byzantine voters alone can fail a round after its prevotes, which is not the fault of the proposer.

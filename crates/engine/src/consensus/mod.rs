@@ -17,7 +17,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use jonquil_consensus::{Input, RoundMachine, Step};
-use jonquil_mempool::{Mempool, ProposalDraft};
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
     BlockId, Height, MonotonicTime, Round, SignedChange, SignedProposal, SignedVote, SigningKey,
@@ -30,7 +29,6 @@ use self::misbehavior::Suspicions;
 use self::participation::ParticipationTable;
 use self::pending_change::PendingChange;
 use self::timeouts::OwnPauses;
-use crate::complaints::Complaints;
 use crate::context::Context;
 use crate::future_messages::FutureMessages;
 use crate::pipeline::BlockPipeline;
@@ -44,7 +42,6 @@ use crate::{LogKind, Message};
 pub(crate) struct Parts<'a> {
     pub(crate) context: &'a mut Context,
     pub(crate) pipeline: &'a mut BlockPipeline,
-    pub(crate) mempool: &'a mut Mempool,
     pub(crate) mode: Mode,
 }
 
@@ -84,9 +81,8 @@ pub(crate) struct Consensus {
     last_vote_height: Height,
     participation: ParticipationTable,
     future_messages: FutureMessages,
-    complaints: Complaints,
     speeds: Speeds,
-    draft: ProposalDraft,
+    draft: Option<proposing::ProposalDraft>,
     /// The newest block with transactions in the last `FeeJob::Preparation`.
     prepared_parent_id: Option<BlockId>,
     liveness: Liveness,
@@ -118,11 +114,10 @@ impl HeightState {
 }
 
 /// Builds the components whose state is indexed by validator.
-fn build_epoch_components(context: &Context) -> (Complaints, Speeds, VoteRelay) {
+fn build_epoch_components(context: &Context) -> (Speeds, VoteRelay) {
     let (config, validators) = (&context.config, &context.get_committee().validators);
     let (topology, relay_count) = (context.get_topology().clone(), config.consensus.vote_relay_count.into());
     (
-        Complaints::new(context),
         Speeds::new(validators.get_count()),
         VoteRelay::new(
             topology,
@@ -146,20 +141,19 @@ impl Consensus {
             signing_state.unwrap_or(SigningState { is_rolled_back: true, ..Default::default() });
         let mut signer = Signer::new(key, context.get_own_index(), context.get_history(), signing_state);
         pipeline.get_chain().get_tip().inspect(|tip| signer.record_commit(tip, 0));
-        let (complaints, speeds, vote_relay) = build_epoch_components(context);
+        let (speeds, vote_relay) = build_epoch_components(context);
         Self {
             current: HeightState::new(pipeline.get_next_height(), context),
             later: VecDeque::new(),
             proposals: Vec::new(),
             pending_change: PendingChange::default(),
             prepared_parent_id: None,
-            draft: ProposalDraft::Missing,
+            draft: None,
             signer,
             disk_probe: DiskProbe::default(),
             last_vote_height: Height(0),
             participation: ParticipationTable::new(),
             future_messages: FutureMessages::default(),
-            complaints,
             speeds,
             liveness: Liveness::default(),
             own_pauses: OwnPauses::default(),
@@ -169,7 +163,7 @@ impl Consensus {
     }
 
     pub(crate) fn enter_epoch(&mut self, context: &Context) {
-        (self.complaints, self.speeds, self.vote_relay) = build_epoch_components(context);
+        (self.speeds, self.vote_relay) = build_epoch_components(context);
         self.signer.enter_epoch(context.get_own_index(), context.get_history());
         self.future_messages = FutureMessages::default();
         self.suspicions.enter_epoch();
@@ -192,7 +186,7 @@ impl Consensus {
         self.current = HeightState { started_at: parts.context.now.monotonic, parent_arrived_at, ..state };
         self.adopt_early_proposals(parts);
         self.resume_height(parts);
-        parts.pipeline.advance_height(height, parts.mempool, parts.context);
+        parts.pipeline.advance_height(height, parts.context);
         self.future_messages.take_due_messages(height)
     }
 

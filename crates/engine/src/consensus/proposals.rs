@@ -10,6 +10,7 @@ use super::misbehavior::is_conflicting_pair;
 use super::{Consensus, Parts};
 use crate::Message;
 use crate::future_messages::MAX_DEFERRED_WINDOWS;
+use crate::ingress::Command;
 
 /// An honest proposer signs at most two for one round; further ones are ignored.
 const MAX_PROPOSALS_PER_ROUND: usize = 3;
@@ -63,7 +64,7 @@ impl Consensus {
         }
         if let Some(signed) = proposal {
             if self.register_proposal(signed, parts) {
-                parts.pipeline.admit_proposal(signed, parts.mempool, parts.context);
+                parts.pipeline.admit_proposal(signed, parts.context);
             } else if height > self.current.height && !self.proposals.contains(signed) {
                 // The others may have committed more, and failed a round there. Each commit can reveal its proposers.
                 let is_retry = signed.proposal.round > self.current.machine.get_first_round();
@@ -71,7 +72,7 @@ impl Consensus {
                 return self.future_messages.push_message(from, due_height, Message::Propagation(message));
             }
         }
-        parts.pipeline.handle_propagation_message(from, message, parts.mempool, parts.context);
+        parts.pipeline.handle_propagation_message(from, message, parts.context);
     }
 
     /// Accepts a proposal of the elected proposer for a plausible round. Returns whether it is accepted and new.
@@ -147,10 +148,11 @@ impl Consensus {
             // The record suspends this proposer too, but in a small set for only a few seconds.
             let has_failed = (self.current.machine.get_first_round()..self.current.machine.get_round())
                 .contains(&signed.proposal.round);
+            let (proposer, height) = (signed.signer, self.current.height);
             if has_failed && parts.pipeline.get_block(BlockKey::from_proposal(signed)).is_none() {
-                self.complaints.add_complaint(signed.signer, self.current.height);
+                parts.context.push_command(Command::AddComplaint { proposer, height });
             } else if has_failed && self.is_proposal_rejected(signed.proposal.round, parts.context) {
-                self.complaints.record_rejected_proposal(signed.signer, self.current.height);
+                parts.context.push_command(Command::RecordRejectedProposal { proposer, height });
             }
         }
         self.proposals.retain(|signed| keep_proposal(&signed.proposal));

@@ -1,12 +1,12 @@
-//! Decides when this validator proposes, and builds its block.
+//! Decides when this validator proposes, and asks the block builder for its block.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_consensus::{MAX_ROUTED_REGION_COUNT, Schedule, Step};
-use jonquil_mempool::{FeeJob, ProposalDraft, SelectionRequest};
+use jonquil_mempool::FeeJob;
 use jonquil_propagation::{BlockKey, EncodedAnnouncement};
-use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
+
 use jonquil_types::{
     Block, BlockId, BlockPosition, Height, MonotonicTime, Proposal, Round, SignedProposal, Vote,
 };
@@ -15,19 +15,13 @@ use super::{Consensus, HeightState, Parts};
 use crate::Action;
 use crate::chain::MIN_BLOCK_TIME_STEP;
 use crate::context::Context;
-use crate::ingress::GossipProgress;
+use crate::ingress::{BlockRequest, BlockTemplate, Command};
 use crate::pipeline::BlockPipeline;
 
 /// A validator verifies gossip eagerly from this many heights before its turn.
 const EAGER_HEIGHT_COUNT: u64 = 3;
-/// The batches for a proposal are still arriving until none has for this long.
-const MAX_BATCH_GAP: Duration = Duration::from_millis(2);
-/// The longest time for which a due proposal waits for that.
-const MAX_BATCH_WAIT: Duration = Duration::from_millis(12);
 /// An idle chain doubles a shorter block interval up to this, because each height costs six fsyncs.
 const IDLE_BLOCK_INTERVAL: Duration = Duration::from_millis(80);
-/// The longest time for which a due proposal waits for the signature checks of the batches that were in time.
-const MAX_VERIFICATION_WAIT: Duration = Duration::from_millis(20);
 
 /// A proposal that this validator is elected for and has not signed.
 struct ProposalSlot {
@@ -47,27 +41,28 @@ impl ProposalSlot {
     }
 }
 
+/// The own block for one height, round and parent.
+pub(super) struct ProposalDraft {
+    slot: (Height, Round, BlockId),
+    /// It is `None` while the block is being built or its fees are being checked.
+    block: Option<Arc<Block>>,
+}
+
 /// Whether neither the pool nor any block of the last window has a transaction.
-fn is_chain_idle(slot: &ProposalSlot, Parts { pipeline, mempool, .. }: &Parts) -> bool {
+fn is_chain_idle(slot: &ProposalSlot, Parts { pipeline, context, .. }: &Parts) -> bool {
     let mut blocks = pipeline.get_chain().iter_recent_blocks().chain(&slot.branch);
-    mempool.get_selectable_count() == 0 && blocks.all(|block| block.get_transactions().is_empty())
+    context.reported.is_pool_idle && blocks.all(|block| block.get_transactions().is_empty())
 }
 
 /// Returns the start of the height's slot, but at most one interval after the parent's arrival, from which the propose
-/// timeout counts. If gossip from before that is still unverified, or the chain is idle, the result is later.
-fn compute_due_time(slot: &ProposalSlot, gossip: GossipProgress, parts: &Parts) -> MonotonicTime {
+/// timeout counts. If the chain is idle, the result is later.
+fn compute_due_time(slot: &ProposalSlot, parts: &Parts) -> MonotonicTime {
     let context = &*parts.context;
     if context.block_interval < IDLE_BLOCK_INTERVAL && is_chain_idle(slot, parts) {
         return slot.parent_arrived_at + IDLE_BLOCK_INTERVAL.min(2 * context.block_interval);
     }
     let latest = slot.parent_arrived_at + context.block_interval;
-    let due_at = context.find_slot(slot.height).map_or(latest, |(_, start)| start.min(latest));
-    let min_age = context.config.mempool.min_age;
-    let cutoff = (gossip.direct_batch_at + MAX_BATCH_GAP.max(min_age)).clamp(due_at, due_at + MAX_BATCH_WAIT);
-    if gossip.unverified_since.is_some_and(|time| time + min_age <= cutoff) {
-        return due_at + MAX_VERIFICATION_WAIT;
-    }
-    cutoff
+    context.find_slot(slot.height).map_or(latest, |(_, start)| start.min(latest))
 }
 
 /// Includes the last window of committed blocks, which the execution worker may have executed but not yet applied.
@@ -77,7 +72,7 @@ fn list_fee_ancestors(branch: &[Arc<Block>], pipeline: &BlockPipeline) -> Vec<Ar
 
 impl Consensus {
     /// Signs the proposal that is due, if any, and returns whether it did.
-    pub(crate) fn try_propose(&mut self, gossip: GossipProgress, parts: &mut Parts) -> bool {
+    pub(crate) fn try_propose(&mut self, parts: &mut Parts) -> bool {
         self.current.proposal_due_at = None;
         let Some(slot) = self.find_current_slot(parts).or_else(|| self.find_early_slot(parts)) else {
             return false;
@@ -85,21 +80,23 @@ impl Consensus {
         let valid_vote = self.find_valid_vote(&slot, parts.pipeline);
         let valid_block =
             valid_vote.and_then(|vote| parts.pipeline.get_block(BlockKey::from_vote(&vote)?)).cloned();
-        let mut due_at = compute_due_time(&slot, gossip, parts);
+        let mut due_at = compute_due_time(&slot, parts);
         if valid_vote.is_some() && valid_block.is_none() {
             // Its prevoters may all have crashed before they stored it, so the fetch may never end.
             let timeout = parts.context.config.consensus.get_timeout(Step::Propose, slot.round_offset);
             due_at = due_at.max(self.current.propose_deadline - timeout / 2);
         }
-        if due_at > parts.context.now.monotonic {
+        // Once the builder has been asked, a change of the due time must not hold back its block.
+        if due_at > parts.context.now.monotonic && (valid_vote.is_some() || self.find_draft(&slot).is_none())
+        {
             self.current.proposal_due_at = Some(due_at);
             return false;
         }
         let valid_round = valid_block.as_ref().and(valid_vote).map(|vote| vote.round);
-        let Some(block) = valid_block.or_else(|| self.poll_draft(&slot, parts)) else {
+        let Some(block) = valid_block.or_else(|| self.poll_draft(&slot, due_at, parts)) else {
             return false;
         };
-        let encoded = parts.pipeline.encode_announcement(block.clone(), parts.mempool);
+        let encoded = parts.pipeline.encode_announcement(block.clone());
         let proposal = Proposal {
             height: slot.height,
             round: slot.round,
@@ -180,30 +177,49 @@ impl Consensus {
         self.is_open_slot(&slot, parts).then_some(slot)
     }
 
-    /// Returns the block for `slot`, or `None` while the fees of its transactions are being checked.
-    fn poll_draft(&mut self, slot: &ProposalSlot, parts: &mut Parts) -> Option<Arc<Block>> {
-        match self.draft.get_for_slot(slot.height, slot.round, slot.parent_id) {
-            ProposalDraft::Checked(block) => return Some(block),
-            ProposalDraft::Checking(_) => return None,
-            ProposalDraft::Missing => {}
+    fn find_draft(&self, slot: &ProposalSlot) -> Option<&ProposalDraft> {
+        self.draft.as_ref().filter(|draft| draft.slot == (slot.height, slot.round, slot.parent_id))
+    }
+
+    /// Returns the block for `slot`, or `None` until the builder and the fee worker have answered.
+    fn poll_draft(
+        &mut self,
+        slot: &ProposalSlot,
+        due_at: MonotonicTime,
+        parts: &mut Parts,
+    ) -> Option<Arc<Block>> {
+        if let Some(draft) = self.find_draft(slot) {
+            return draft.block.clone();
         }
-        let draft = Arc::new(self.build_block(slot, parts)?);
-        // The pool learns of a new fee only after the commit of its block.
-        let tip = parts.pipeline.get_chain().get_tip();
-        let may_have_fee = parts.mempool.has_fee()
-            || tip.is_some_and(|tip| tip.get_metadata().get_parameter_change().is_some());
-        if !may_have_fee || draft.get_transactions().is_empty() {
-            return Some(draft);
-        }
-        let ancestors = list_fee_ancestors(&slot.branch, parts.pipeline);
-        self.draft = ProposalDraft::Checking(draft.clone());
-        parts.context.push_action(Action::CheckFees(FeeJob::Proposal { ancestors, draft }));
+        let Parts { context, pipeline, .. } = parts;
+        let parent_key = BlockKey { height: slot.height - 1, block_id: slot.parent_id };
+        let request = BlockRequest {
+            template: self.build_template(slot, pipeline, context)?,
+            due_at,
+            max_work: pipeline.get_budget().get_work_limit(slot.round_offset),
+            checked_ancestors: pipeline.list_checked_blocks(parent_key).into_iter().cloned().collect(),
+            fee_ancestors: list_fee_ancestors(&slot.branch, pipeline),
+            may_have_new_fee: (pipeline.get_chain().get_tip())
+                .is_some_and(|tip| tip.get_metadata().get_parameter_change().is_some()),
+        };
+        context.push_command(Command::BuildBlock(Box::new(request)));
+        self.draft = Some(ProposalDraft { slot: (slot.height, slot.round, slot.parent_id), block: None });
         None
+    }
+
+    /// Ignores `block` if a request for another slot has replaced its own.
+    pub(crate) fn finish_draft(&mut self, block: Arc<Block>) {
+        let header = block.get_header();
+        if let Some(draft) =
+            self.draft.as_mut().filter(|it| it.slot == (header.height, header.round, header.parent_id))
+        {
+            draft.block = Some(block);
+        }
     }
 
     /// Lets the fee worker of an upcoming proposer read each ancestor before a draft waits for that.
     pub(crate) fn prepare_fee_check(&mut self, parts: &mut Parts) {
-        let branch = if parts.mempool.has_fee() { self.list_branch(parts) } else { Vec::new() };
+        let branch = self.list_branch(parts);
         if let Some(parent) = branch.iter().rfind(|block| !block.get_transactions().is_empty())
             && self.prepared_parent_id.replace(parent.get_id()) != Some(parent.get_id())
         {
@@ -212,16 +228,12 @@ impl Consensus {
         }
     }
 
-    /// Takes `block`, which is the draft `draft_id` without the transactions that would pay no fee.
-    pub(crate) fn finish_draft(&mut self, draft_id: BlockId, block: Arc<Block>) {
-        self.draft.finish_check(draft_id, block);
-    }
-
     /// Returns whether this validator complains about each validator, by index.
     fn mark_accused(&self, height: Height, context: &Context) -> Vec<bool> {
         let validators = &context.get_committee().validators;
-        let is_faulty =
-            |validator| self.complaints.has_complaint(validator, height) || context.is_quarantined(validator);
+        let is_faulty = |validator| {
+            context.reported.has_complaint(validator, height) || context.is_quarantined(validator)
+        };
         let faulty: Vec<_> = validators.iter_indexes().map(is_faulty).collect();
         let faulty_or_slow: Vec<_> = faulty
             .iter()
@@ -233,8 +245,12 @@ impl Consensus {
         if accused_count > validators.get_fault_tolerance() { faulty } else { faulty_or_slow }
     }
 
-    fn build_block(&mut self, slot: &ProposalSlot, parts: &mut Parts) -> Option<Block> {
-        let Parts { context, pipeline, mempool, .. } = parts;
+    fn build_template(
+        &self,
+        slot: &ProposalSlot,
+        pipeline: &BlockPipeline,
+        context: &Context,
+    ) -> Option<BlockTemplate> {
         let parent = slot.get_parent(pipeline);
         let is_accused = self.mark_accused(slot.height, context);
         let mut metadata = pipeline.get_chain().build_metadata(
@@ -250,20 +266,10 @@ impl Consensus {
             },
         )?;
         metadata.validator_change = self.pending_change.get_due_change(context);
-        let earliest_time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP);
-        let time = context.now.wall.max(earliest_time.unwrap_or_default());
-        let request = SelectionRequest {
-            block_time: time,
-            max_count: MAX_BLOCK_TRANSACTIONS,
-            max_work: pipeline.get_budget().get_work_limit(slot.round_offset),
-            max_bytes: MAX_BLOCK_BYTES,
-            ancestors: &pipeline
-                .list_checked_blocks(BlockKey { height: slot.height - 1, block_id: slot.parent_id }),
-        };
-        let transactions = mempool.select_transactions(request, context.now);
+        let time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP).unwrap_or_default();
         let ProposalSlot { height, round, parent_id, .. } = *slot;
         let position = BlockPosition { height, round, proposer: context.get_own_index(), parent_id, time };
-        Some(Block::new(position, metadata, transactions))
+        Some(BlockTemplate { position, metadata })
     }
 
     /// Announces a proposal that is now durable, unless its round ended during the fsync.
@@ -282,6 +288,6 @@ impl Consensus {
         }
         let round_offset =
             if signed.proposal.height == self.current.height { self.get_round_offset() } else { Round(0) };
-        parts.pipeline.send_proposal((signed, encoded, block), round_offset, parts.mempool, parts.context);
+        parts.pipeline.send_proposal((signed, encoded, block), round_offset, parts.context);
     }
 }

@@ -72,7 +72,7 @@ impl Consensus {
         let height = signed.vote.height;
         self.push_input(height, Input::Vote(signed), parts);
         if self.get_plausible_rounds(height).contains(&signed.vote.round) {
-            parts.pipeline.add_holder(signed, parts.mempool, parts.context);
+            parts.pipeline.add_holder(signed, parts.context);
         }
         if let Ballot::Prevote(Some(block_id)) = signed.vote.ballot
             && parts.pipeline.is_invalid_block(BlockKey { height, block_id })
@@ -128,7 +128,7 @@ impl Consensus {
             }
             Output::CastVote { vote, lock } => _ = self.cast_vote(vote, lock, parts),
             Output::ValidBlock(certificate) => {
-                parts.pipeline.require_block(&certificate, parts.mempool, parts.context);
+                parts.pipeline.require_block(&certificate, parts.context);
                 if certificate.vote.height == self.current.height {
                     self.share_valid_certificate(certificate.vote.round, parts.context);
                 }
@@ -139,7 +139,7 @@ impl Consensus {
                 if parts.context.record_commit_certificate(&certificate) && !has_child {
                     super::liveness::send_commit_to_next_proposer(&certificate, parts);
                 }
-                parts.pipeline.require_block(&certificate, parts.mempool, parts.context);
+                parts.pipeline.require_block(&certificate, parts.context);
             }
             Output::Equivocation(evidence) => self.handle_equivocation(evidence, parts.context),
         }

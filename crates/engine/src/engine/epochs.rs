@@ -110,7 +110,6 @@ impl Engine {
         self.past_counters = self.collect_component_counters();
         self.due_messages.clear();
         let old_table = self.context.enter_epoch(history);
-        self.ingress.enter_epoch(&self.context);
         self.pipeline.enter_epoch(&self.context);
         self.consensus.enter_epoch(&self.context);
         self.read_probes.enter_epoch();

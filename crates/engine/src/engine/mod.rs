@@ -1,9 +1,10 @@
 //! Routes each event to the part that it concerns, and then lets the parts advance until none can.
 //!
-//! [`Ingress`] depends on no other part, [`BlockPipeline`] only on the mempool, and [`Consensus`] and [`Sync`]
-//! on the pipeline. What concerns several parts at once, a commit or a new epoch, is coordinated here.
+//! [`Consensus`] and [`Sync`] depend on the [`BlockPipeline`]. The [`IngressWorker`] is reached only through messages. What
+//! concerns several parts at once, a commit or a new epoch, is coordinated here.
 
 mod epochs;
+mod ingress_link;
 mod shutdown;
 mod status;
 
@@ -15,16 +16,18 @@ use jonquil_consensus::Schedule;
 use jonquil_mempool::FeeReport;
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
-    Block, BlockId, CertifiedBlock, ChangeProof, Counters, ExecutionOutput, Genesis, Height, MonotonicTime,
-    NodePhase, Now, SignedVote, SigningKey, ValidatorIndex,
+    Block, BlockId, ChangeProof, Counters, Genesis, Height, MonotonicTime, NodePhase, Now, SignedVote,
+    SigningKey, ValidatorIndex,
 };
 
+use self::ingress_link::IngressLink;
+pub(crate) use self::ingress_link::ReportedState;
 pub use self::status::{compute_max_active_lag, compute_stall_timeout};
 use crate::clock_filter::ClockFilter;
 use crate::consensus::read_probes::ReadProbes;
 use crate::consensus::{Consensus, Parts};
 use crate::context::Context;
-use crate::ingress::{Conditions, GossipFilter, Ingress};
+use crate::ingress::{Command, GossipFilter, IngressWorker};
 use crate::pipeline::{BlockPipeline, Commit};
 use crate::sync::{self, Sync};
 use crate::{Action, BootState, EngineConfig, Event, Message, PeerTable, SyncResponse, TransactionSource};
@@ -34,7 +37,7 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Engine {
     context: Context,
-    ingress: Ingress,
+    ingress: IngressLink,
     pipeline: BlockPipeline,
     consensus: Consensus,
     sync: Sync,
@@ -42,24 +45,13 @@ pub struct Engine {
     clock_filter: ClockFilter,
     next_tick_at: MonotonicTime,
     is_upcoming_proposer: bool,
+    /// As in `Mempool::has_fee`.
+    has_fee: bool,
     is_stopping: bool,
     /// The messages that arrived before the height that has now begun.
     due_messages: VecDeque<(ValidatorIndex, Message)>,
     /// The counters of the components of earlier epochs.
     past_counters: Counters,
-}
-
-/// Whether `event` changes only the ingress, and so enables no step of another part.
-fn is_ingress_event(event: &Event, is_upcoming_proposer: bool) -> bool {
-    match event {
-        Event::Submit { .. } => true,
-        Event::Message { message, .. } => matches!(message.as_message(), Message::Gossip(_)),
-        Event::FeesChecked(report) => !matches!(report, FeeReport::Proposal { .. }),
-        // A proposal may wait for it.
-        Event::TransactionsVerified { source: TransactionSource::Gossip { .. }, .. } => !is_upcoming_proposer,
-        Event::TransactionsVerified { source, .. } => !matches!(source, TransactionSource::Repair { .. }),
-        _ => false,
-    }
 }
 
 impl Engine {
@@ -104,9 +96,10 @@ impl Engine {
                 context.peers.keep_vote(signed);
             }
         }
-        let pipeline = BlockPipeline::new(recent_blocks, &context);
+        let pipeline = BlockPipeline::new(recent_blocks, &mempool, &context);
         let mut engine = Self {
-            ingress: Ingress::new(mempool, key.clone(), &context),
+            has_fee: mempool.has_fee(),
+            ingress: IngressLink::new(IngressWorker::new(mempool, key.clone(), &context)),
             read_probes: ReadProbes::new(key.clone()),
             consensus: Consensus::new(key, signing_state, &pipeline, &context),
             sync: Sync::new(skipped_checkpoints, &context),
@@ -122,21 +115,17 @@ impl Engine {
         engine.call_consensus(Consensus::resume_height);
         for block in undecided_blocks {
             if engine.consensus.needs_block(BlockKey::from_block(&block)) {
-                engine.pipeline.insert_block(block, engine.ingress.get_mempool_mut(), &mut engine.context);
+                engine.pipeline.insert_block(block, &mut engine.context);
             }
         }
+        engine.send_commands();
         engine
     }
 
     fn call_consensus<R>(&mut self, call: impl FnOnce(&mut Consensus, &mut Parts) -> R) -> R {
-        let Self { context, ingress, pipeline, consensus, sync, .. } = self;
+        let Self { context, pipeline, consensus, sync, .. } = self;
         let mode = sync.get_mode(pipeline, context);
-        call(consensus, &mut Parts { context, pipeline, mempool: ingress.get_mempool_mut(), mode })
-    }
-
-    fn call_ingress(&mut self, call: impl FnOnce(&mut Ingress, &Conditions, &mut Context)) {
-        let conditions = self.build_admission_conditions();
-        call(&mut self.ingress, &conditions, &mut self.context);
+        call(consensus, &mut Parts { context, pipeline, mode })
     }
 
     pub fn handle_event(&mut self, event: Event, now: Now) {
@@ -144,22 +133,29 @@ impl Engine {
             return;
         }
         self.context.now = self.clock_filter.filter_reading(now, self.pipeline.get_chain().get_tip_time());
-        let is_ingress_event = is_ingress_event(&event, self.is_upcoming_proposer);
-        self.route_event(event);
-        if !is_ingress_event {
-            while !self.context.is_halted() && self.advance_parts() {}
-            self.read_probes.set_committed_height(self.pipeline.get_executed_height(), &mut self.context);
-            self.is_upcoming_proposer = self.consensus.is_upcoming_proposer(&self.pipeline, &self.context);
-            if self.is_upcoming_proposer {
-                self.call_consensus(Consensus::prepare_fee_check);
-            }
-            self.pipeline.start_due_jobs(&mut self.context);
+        let is_timeout = matches!(event, Event::Timeout);
+        if event.is_for_ingress() {
+            self.queue_ingress_event(event);
+        } else {
+            self.handle_own_event(event);
         }
-        self.ingress.start_due_jobs(self.is_upcoming_proposer, &mut self.context);
+        self.run_ingress(is_timeout);
+    }
+
+    fn handle_own_event(&mut self, event: Event) {
+        self.route_event(event);
+        while !self.context.is_halted() && self.advance_parts() {}
+        self.read_probes.set_committed_height(self.pipeline.get_executed_height(), &mut self.context);
+        self.is_upcoming_proposer = self.consensus.is_upcoming_proposer(&self.pipeline, &self.context);
+        if self.is_upcoming_proposer && self.has_fee {
+            self.call_consensus(Consensus::prepare_fee_check);
+        }
+        self.pipeline.start_due_jobs(&mut self.context);
+        self.send_commands();
     }
 
     fn route_event(&mut self, event: Event) {
-        let Self { context, ingress, pipeline, consensus, sync, .. } = self;
+        let Self { context, pipeline, consensus, sync, .. } = self;
         let now = context.now;
         match event {
             Event::Timeout => self.handle_timeout(),
@@ -188,27 +184,23 @@ impl Engine {
             }
             Event::ConflictingChange { from, height } => self.handle_conflicting_change(from, height),
             Event::ChangeProofs(proofs) => self.handle_change_proofs(proofs),
-            Event::Submit { token, submitter, transactions } => {
-                self.call_ingress(|it, conditions, context| {
-                    it.handle_submission(token, submitter, transactions, conditions, context)
-                })
+            Event::FeesChecked(FeeReport::Proposal { block, unpaid_ids }) => {
+                if !unpaid_ids.is_empty() {
+                    context.push_command(Command::RemoveUnpaid(unpaid_ids));
+                }
+                consensus.finish_draft(block);
             }
-            Event::FeesChecked(report) => self.route_fee_report(report),
-            Event::FeeChanged(fee) => self.ingress.get_mempool_mut().set_fee(fee),
+            Event::FeeChanged(fee) => {
+                self.has_fee |= fee > 0;
+                context.push_command(Command::SetFee(fee));
+            }
+            Event::IngressReport(report) => self.handle_report(report.0),
             Event::SubmitChange(signed) => self.submit_change(signed),
-            Event::TransactionsVerified { source: TransactionSource::Submission { job_number }, results } => {
-                self.call_ingress(|it, conditions, context| {
-                    it.handle_verified_submissions(job_number, results, conditions, context)
-                })
-            }
-            Event::TransactionsVerified { source: TransactionSource::Gossip { job_number, .. }, results } => {
-                ingress.handle_verified_gossip(job_number, results, context)
-            }
             Event::TransactionsVerified { source: TransactionSource::Repair { block_id }, results } => {
-                pipeline.handle_verified_transactions(block_id, results, ingress.get_mempool_mut(), context)
+                pipeline.handle_verified_transactions(block_id, results, context)
             }
             Event::CertificateVerified { block_id, is_valid } => {
-                pipeline.finish_validation(block_id, is_valid, ingress.get_mempool_mut(), context)
+                pipeline.finish_validation(block_id, is_valid, context)
             }
             Event::VoteLogSynced(sequence) => consensus.handle_vote_log_sync(sequence),
             Event::FsyncFinished(log) => consensus.handle_finished_fsync(log, now.monotonic),
@@ -230,23 +222,11 @@ impl Engine {
                 sync.finish_backfill_job(report, context);
                 self.advance_backfill();
             }
-        }
-    }
-
-    fn route_fee_report(&mut self, report: FeeReport) {
-        let (mempool, now) = (self.ingress.get_mempool_mut(), self.context.now.monotonic);
-        match report {
-            FeeReport::Submission { transactions, funding } => {
-                self.call_ingress(|it, conditions, context| {
-                    it.insert_submissions(transactions, Some(funding), conditions, context)
-                })
-            }
-            FeeReport::Audit(funding) => mempool.finish_audit(&funding, now),
-            FeeReport::Preparation => {}
-            FeeReport::Proposal { draft_id, block, unpaid_ids } => {
-                mempool.remove_unpaid(&unpaid_ids, now);
-                self.consensus.finish_draft(draft_id, block);
-            }
+            // These are for the ingress.
+            Event::Submit { .. }
+            | Event::IngressCommands(_)
+            | Event::FeesChecked(_)
+            | Event::TransactionsVerified { .. } => {}
         }
     }
 
@@ -314,9 +294,8 @@ impl Engine {
                 sync.handle_response(from, response, pipeline, context);
                 sync.send_requests(pipeline, context);
             }
-            Message::Gossip(message) => self.call_ingress(|it, conditions, context| {
-                it.handle_gossip_message(from, message, conditions, context)
-            }),
+            // It is for the ingress.
+            Message::Gossip(_) => {}
             Message::Propagation(message) => {
                 self.call_consensus(|it, parts| it.handle_propagation_message(from, message, parts))
             }
@@ -344,13 +323,13 @@ impl Engine {
             self.add_change_proofs(Vec::from_iter(ChangeProof::from_block(&certified)));
             self.pipeline.store_history_block(certified, &mut self.context);
             self.sync.send_requests(&self.pipeline, &mut self.context);
-        } else if let Some(history) = sync.try_finish_restore(pipeline, context) {
-            history.commit_nonces(self.ingress.get_mempool_mut());
+        } else if let Some(mut history) = sync.try_finish_restore(pipeline, context) {
+            let (nonces, tip) = history.take_nonces();
+            pipeline.restore_nonces(nonces, tip, context);
             pipeline.finish_restore(history.into_recent_blocks(), context);
             self.start_height(self.context.now.monotonic);
         } else {
-            let gossip = self.ingress.get_gossip_progress();
-            return !context.is_halted() && self.call_consensus(|it, parts| it.try_propose(gossip, parts));
+            return !context.is_halted() && self.call_consensus(Consensus::try_propose);
         }
         true
     }
@@ -379,22 +358,23 @@ impl Engine {
         if let Some(time) = commit.processing_time {
             self.consensus.get_speeds_mut().record_own_time(time, &mut self.context);
         }
-        self.append_block(commit.certified, commit.output);
+        self.add_change_proofs(Vec::from_iter(ChangeProof::from_block(&commit.certified)));
+        self.pipeline.commit_nonces(&commit.certified.block, commit.checked, &mut self.context);
+        self.pipeline.append_block(commit.certified, commit.output, &mut self.context);
+        self.sync.record_appended_block(&self.context);
         precommits.into_iter().for_each(|signed| self.pipeline.add_late_precommit(signed));
         self.start_height(commit.arrived_at);
-    }
-
-    fn append_block(&mut self, certified: CertifiedBlock, output: Arc<ExecutionOutput>) {
-        self.add_change_proofs(Vec::from_iter(ChangeProof::from_block(&certified)));
-        self.ingress.get_mempool_mut().begin_commit(certified.block.clone());
-        self.pipeline.append_block(certified, output, &mut self.context);
-        self.sync.record_appended_block(&self.context);
     }
 
     fn start_height(&mut self, parent_arrived_at: MonotonicTime) {
         let due_messages = self.call_consensus(|it, parts| it.start_height(parent_arrived_at, parts));
         self.due_messages.extend(due_messages);
-        self.ingress.follow_election(self.pipeline.get_chain(), &self.consensus.get_speeds_mut().mark_slow());
+        // A validator that is too slow to propose would also delay the gossip of its whole group.
+        let skipped_flags = self.pipeline.get_chain().get_next_schedule().get_skipped();
+        let pairs = skipped_flags.iter().zip(self.consensus.get_speeds_mut().mark_slow());
+        self.context.push_command(Command::AvoidRelays(
+            pairs.map(|(is_skipped, is_slow)| is_skipped | is_slow).collect(),
+        ));
         self.sync.send_requests(&self.pipeline, &mut self.context);
     }
 
@@ -422,10 +402,8 @@ impl Engine {
     fn handle_timeout(&mut self) {
         let is_tick = self.next_tick_at <= self.context.now.monotonic;
         self.call_consensus(Consensus::forward_due_votes);
-        self.ingress.align_batches(self.pipeline.get_chain(), &self.context);
-        self.call_ingress(|it, conditions, context| it.handle_timeout(is_tick, conditions, context));
-        let Self { context, ingress, pipeline, .. } = self;
-        pipeline.handle_timeout(ingress.get_mempool_mut(), context);
+        let Self { context, pipeline, .. } = self;
+        pipeline.handle_timeout(context);
         if is_tick {
             self.next_tick_at = context.now.monotonic + TICK_INTERVAL;
             self.handle_tick();
@@ -463,7 +441,7 @@ impl Engine {
             return MonotonicTime(u64::MAX);
         }
         let deadlines = [
-            self.ingress.get_next_deadline(self.context.now.monotonic),
+            self.ingress.get_next_deadline(),
             self.pipeline.get_next_deadline(),
             self.consensus.get_next_deadline(),
         ];
@@ -497,7 +475,7 @@ impl Engine {
 
     /// The node never calls this.
     pub fn set_gossip_filter(&mut self, filter: GossipFilter) {
-        self.ingress.set_gossip_filter(filter);
+        self.ingress.worker.as_mut().expect("the ingress is not detached").set_gossip_filter(filter);
     }
 
     /// Has the effect of a `quarantine_duration` of zero.

@@ -74,7 +74,7 @@ impl Engine {
         let Self { context, pipeline, .. } = self;
         let (budget, now) = (pipeline.get_budget(), context.now.monotonic);
         // A failed round or a censoring block leaves the cores idle, so admission continues at half its rate.
-        let gap_start = self.consensus.get_censorship_start().or(pipeline.get_last_commit_time());
+        let gap_start = context.reported.censored_since.or(pipeline.get_last_commit_time());
         let commit_gap = now - gap_start.unwrap_or(now);
         let overdue_time =
             commit_gap.saturating_sub(context.block_interval + context.config.consensus.propose_timeout);
@@ -86,10 +86,10 @@ impl Engine {
             .sum();
         let lost_time = overdue_time
             + context.config.consensus.propose_timeout * failed_round_count.min(MAX_CREDITED_ROUND_COUNT);
-        let total_window =
-            budget.get_admission_rate(now) * (get_window_duration(context) + lost_time / 2).as_secs_f64();
-        let block_count =
-            count_window_blocks(context) + (overdue_time / 2).div_duration_f64(context.block_interval);
+        let total_window = budget.get_admission_rate(now)
+            * (get_window_duration(context.block_interval) + lost_time / 2).as_secs_f64();
+        let block_count = count_window_blocks(context.block_interval)
+            + (overdue_time / 2).div_duration_f64(context.block_interval);
         Conditions {
             height: pipeline.get_executed_height(),
             refusal: Refusal::from_phase(self.get_phase())
@@ -105,7 +105,7 @@ impl Engine {
     /// Returns the counters of the components that each epoch replaces, summed over the epochs.
     pub(super) fn collect_component_counters(&self) -> Counters {
         let mut counters = self.past_counters.clone();
-        self.ingress.add_counters(&mut counters);
+
         self.pipeline.add_counters(&mut counters);
         counters
     }
@@ -132,12 +132,14 @@ impl Engine {
     }
 
     pub fn get_status(&self) -> EngineStatus {
-        let Self { context, ingress, pipeline, consensus, sync, .. } = self;
+        let Self { context, pipeline, consensus, sync, .. } = self;
         let mut counters = self.collect_component_counters();
         context.metrics.add_counters(&mut counters);
+        let ingress = self.get_ingress_status();
+        ingress.counters.into_iter().for_each(|(name, value)| *counters.entry(name).or_default() += value);
         let admission_rate = pipeline.get_budget().get_admission_rate(context.now.monotonic);
         AdmissionMetrics {
-            unpayable_txs: self.ingress.get_mempool().get_unpayable_count(),
+            unpayable_txs: ingress.unpayable_count,
             admission_rate_limit: admission_rate as u64 / TYPICAL_WORK,
         }
         .add_counters(&mut counters);
@@ -158,8 +160,8 @@ impl Engine {
             supports_blocks: consensus.get_participation(context.get_own_index(), context).supports_blocks(),
             reachable_validator_count: context.peers.get_reachable_count(),
             validator_contacts: self.list_validator_contacts(),
-            pending_transaction_count: ingress.get_mempool().get_transaction_count(),
-            selectable_transaction_count: ingress.get_mempool().get_selectable_count(),
+            pending_transaction_count: ingress.pending_count,
+            selectable_transaction_count: ingress.selectable_count,
             block_transaction_limit: MAX_BLOCK_TRANSACTIONS
                 .min((pipeline.get_budget().get_work_limit(Round(0)) / TYPICAL_WORK) as usize),
             counters,

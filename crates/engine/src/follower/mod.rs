@@ -9,11 +9,12 @@ mod upstreams;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use jonquil_mempool::Mempool;
 use jonquil_propagation::BlockKey;
 use jonquil_types::limits::MAX_BLOCK_COST;
 use jonquil_types::{
     Block, Certificate, CertifiedBlock, ChangeProof, Counters, EngineStatus, ExecutionOutput, Genesis,
-    Height, MonotonicTime, NodePhase, Now, PublicKey, ValidatorHistory, ValidatorIndex,
+    Height, MonotonicTime, NodePhase, Now, Priority, PublicKey, ValidatorHistory, ValidatorIndex,
 };
 
 use self::phase::PhaseTracker;
@@ -89,7 +90,12 @@ impl Follower {
         context.peers =
             Peers::new(member_count + 1, member_count, ValidatorIndex(upstream_count), context.height_window);
         Self {
-            pipeline: BlockPipeline::new(boot.recent_blocks, &context),
+            // A follower validates no block, so it keeps no replay set.
+            pipeline: BlockPipeline::new(
+                boot.recent_blocks,
+                &Mempool::new(Default::default(), |_| Priority::Normal, 0),
+                &context,
+            ),
             sync: Sync::new(boot.skipped_checkpoints, &context),
             upstreams: Upstreams::new(member_count),
             phase: PhaseTracker::new(now.monotonic),

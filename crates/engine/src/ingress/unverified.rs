@@ -11,7 +11,7 @@ use jonquil_types::{
 };
 
 use super::quarantine_forger;
-use crate::context::Context;
+use crate::ingress::IngressContext;
 use crate::{Action, TransactionSource};
 
 /// The first job waits this long for the batches that arrive together with its own, except on an upcoming proposer.
@@ -109,7 +109,7 @@ impl UnverifiedGossip {
         mempool: &mut Mempool,
         now: MonotonicTime,
     ) {
-        transactions.iter().for_each(|transaction| mempool.hold_unverified(transaction));
+        transactions.iter().for_each(|transaction| mempool.store.hold_unverified(transaction));
         if transactions.is_empty() {
             return;
         }
@@ -144,7 +144,7 @@ impl UnverifiedGossip {
             batch
                 .transactions
                 .iter()
-                .for_each(|transaction| mempool.release_unverified(&transaction.get_id()));
+                .for_each(|transaction| mempool.store.release_unverified(&transaction.get_id()));
         }
     }
 
@@ -175,7 +175,7 @@ impl UnverifiedGossip {
     }
 
     /// An upcoming proposer `is_eager`, because it can select only what it has verified.
-    pub(super) fn start_jobs(&mut self, is_eager: bool, mempool: &mut Mempool, context: &mut Context) {
+    pub(super) fn start_jobs(&mut self, is_eager: bool, mempool: &mut Mempool, context: &mut IngressContext) {
         let min_size = PARALLEL_JOB_SIGNATURES[usize::from(context.config.has_vectorized_verifier)];
         let thread_count = context.config.core_count.saturating_sub(1).clamp(1, MAX_JOB_COUNT);
         while self.transaction_count >= MAX_JOB_SIGNATURES && self.jobs.len() < MAX_JOB_COUNT
@@ -264,7 +264,7 @@ impl UnverifiedGossip {
         job_number: u64,
         results: JobResults,
         mempool: &mut Mempool,
-        context: &mut Context,
+        context: &mut IngressContext,
     ) {
         self.jobs.entry(job_number).and_modify(|job| job.results = Some(results));
         while let Some(mut entry) = self.jobs.first_entry()
@@ -279,9 +279,12 @@ fn insert_batches(
     Job { batches, height, .. }: Job,
     results: JobResults,
     mempool: &mut Mempool,
-    context: &mut Context,
+    context: &mut IngressContext,
 ) {
-    results.iter().filter_map(|result| result.as_ref().err()).for_each(|id| mempool.release_unverified(id));
+    results
+        .iter()
+        .filter_map(|result| result.as_ref().err())
+        .for_each(|id| mempool.store.release_unverified(id));
     let (mut remaining, mut arrivals) = (results.iter(), Vec::with_capacity(batches.len()));
     for (HeldBatch { origin, delivery, received_at, .. }, count) in batches {
         let valid_count = remaining.by_ref().take(count).flatten().count();

@@ -3,14 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_mempool::CheckedBlock;
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
-    BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, Now, ValidatorIndex,
+    Block, BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, NonceKey, Now,
+    Timestamp, ValidatorIndex,
 };
 
 use super::{BlockPipeline, DecidedBlock};
 use crate::context::Context;
+use crate::ingress::Command;
 use crate::{Action, ExecutionJob, HaltReason};
+
+/// Commits pause while the pool has not applied this many, which bounds the queue of its thread.
+const MAX_UNAPPLIED_BLOCKS: usize = 16;
 
 /// A block whose overlay has become the committed state. The caller passes it to `append_block`.
 pub(crate) struct Commit {
@@ -22,6 +28,7 @@ pub(crate) struct Commit {
     /// From then until its result.
     pub(crate) processing_time: Option<Duration>,
     pub(crate) false_announcer: Option<ValidatorIndex>,
+    pub(crate) checked: Option<CheckedBlock>,
 }
 
 impl BlockPipeline {
@@ -58,7 +65,10 @@ impl BlockPipeline {
         let height = self.get_next_height();
         let DecidedBlock { key, certificate, .. } = self.decisions.get(&height)?;
         let (output, local) = self.candidates.get(key)?.output.clone()?;
-        if self.block_log.is_congested() || context.config.is_above_halt_height(height) {
+        if self.block_log.is_congested()
+            || self.replay_validator.count_unapplied() >= MAX_UNAPPLIED_BLOCKS
+            || context.config.is_above_halt_height(height)
+        {
             return None;
         }
         let certified = certificate.get_decision()?.result_hash;
@@ -93,7 +103,29 @@ impl BlockPipeline {
             reconstructed_at,
             processing_time,
             false_announcer: candidate.false_announcer,
+            checked: candidate.checked,
         })
+    }
+
+    /// Passes the nonces of a committed block to the replay validator and the pool. A follower has neither.
+    pub(crate) fn commit_nonces(
+        &mut self,
+        block: &Block,
+        checked: Option<CheckedBlock>,
+        context: &mut Context,
+    ) {
+        context.push_command(Command::Commit(self.replay_validator.commit_block(block, checked)));
+    }
+
+    /// [`Self::commit_nonces`] for the history of a snapshot, which ends with `tip`.
+    pub(crate) fn restore_nonces(
+        &mut self,
+        nonces: Vec<(NonceKey, Timestamp)>,
+        tip: Arc<Block>,
+        context: &mut Context,
+    ) {
+        self.replay_validator.skip_to_snapshot(tip.get_height());
+        context.push_command(Command::Restore { nonces, tip });
     }
 
     /// Returns the mismatch for which `commit_next_block` has dropped a certificate of retired keys.

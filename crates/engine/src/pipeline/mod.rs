@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_consensus::BlockStatus;
-use jonquil_mempool::CheckedBlock;
+use jonquil_mempool::{CheckedBlock, Mempool, ReplayValidator, TransactionStore};
 use jonquil_propagation::{BlockKey, Propagator};
 use jonquil_types::{
     Ballot, Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Counters,
@@ -95,6 +95,10 @@ pub(crate) struct BlockPipeline {
     block_log: BlockLogProgress,
     budget: BlockBudget,
     propagator: Propagator,
+    store: TransactionStore,
+    replay_validator: ReplayValidator,
+    /// Whether a block has found `replay_validator` not ready.
+    has_deferred_validation: bool,
     /// Own blocks, which are checked in the next event, so that their announcements leave first.
     announced_blocks: Vec<Arc<Block>>,
 }
@@ -117,7 +121,7 @@ fn build_propagator(context: &Context) -> Propagator {
 }
 
 impl BlockPipeline {
-    pub(crate) fn new(recent_blocks: Vec<CertifiedBlock>, context: &Context) -> Self {
+    pub(crate) fn new(recent_blocks: Vec<CertifiedBlock>, mempool: &Mempool, context: &Context) -> Self {
         let mut propagator = build_propagator(context);
         recent_blocks.iter().for_each(|certified| propagator.commit_block(certified.block.clone()));
         let chain = Chain::new(context.get_committee(), context.height_window, recent_blocks);
@@ -137,6 +141,9 @@ impl BlockPipeline {
             block_log: BlockLogProgress::new(context),
             budget: BlockBudget::new(compute_time_limit(context), &context.config),
             propagator,
+            store: mempool.store.create_reader(),
+            replay_validator: mempool.create_validator(),
+            has_deferred_validation: false,
             announced_blocks: Vec::new(),
         }
     }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use jonquil_mempool::Mempool;
 use jonquil_propagation::{
     BlockKey, Context as PropagationContext, EncodedAnnouncement, PropagationAction, PropagationMessage,
     Propagator,
@@ -19,7 +18,6 @@ use crate::{Action, ExecutionJob, Message};
 impl BlockPipeline {
     fn call_propagator(
         &mut self,
-        mempool: &mut Mempool,
         context: &mut Context,
         call: impl FnOnce(&mut Propagator, &mut PropagationContext<'_>),
     ) {
@@ -30,19 +28,14 @@ impl BlockPipeline {
         let (now, reachable) = (context.now, context.peers.get_reachable());
         call(
             &mut self.propagator,
-            &mut PropagationContext { now, mempool, reachable, actions: &mut actions },
+            &mut PropagationContext { now, store: &self.store, reachable, actions: &mut actions },
         );
         for action in actions {
-            self.perform_propagation_action(action, mempool, context);
+            self.perform_propagation_action(action, context);
         }
     }
 
-    fn perform_propagation_action(
-        &mut self,
-        action: PropagationAction,
-        mempool: &mut Mempool,
-        context: &mut Context,
-    ) {
+    fn perform_propagation_action(&mut self, action: PropagationAction, context: &mut Context) {
         let now = context.now;
         match action {
             // Block sync fetches the same bytes. The propagator repeats a request that has no reply.
@@ -65,7 +58,7 @@ impl BlockPipeline {
             PropagationAction::FalseShortIds { block_id, signer } => self
                 .iter_candidates_mut(block_id)
                 .for_each(|candidate| candidate.false_announcer = Some(signer)),
-            PropagationAction::BlockReady(block) => self.attach_block(block, mempool, context),
+            PropagationAction::BlockReady(block) => self.attach_block(block, context),
             PropagationAction::BlockInvalid { height, block_id } => {
                 self.reject_candidate(BlockKey { height, block_id }, context)
             }
@@ -79,35 +72,23 @@ impl BlockPipeline {
     }
 
     /// Starts to reconstruct the block of a proposal whose signer is the elected proposer.
-    pub(crate) fn admit_proposal(
-        &mut self,
-        signed: &SignedProposal,
-        mempool: &mut Mempool,
-        context: &mut Context,
-    ) {
+    pub(crate) fn admit_proposal(&mut self, signed: &SignedProposal, context: &mut Context) {
         self.track_proposal(signed, context);
-        self.call_propagator(mempool, context, |it, context| it.admit_proposal(signed, context));
+        self.call_propagator(context, |it, context| it.admit_proposal(signed, context));
     }
 
-    pub(crate) fn encode_announcement(
-        &mut self,
-        block: Arc<Block>,
-        mempool: &Mempool,
-    ) -> EncodedAnnouncement {
-        self.propagator.encode_announcement(block, mempool)
+    pub(crate) fn encode_announcement(&mut self, block: Arc<Block>) -> EncodedAnnouncement {
+        self.propagator.encode_announcement(block, &self.store)
     }
 
     pub(crate) fn send_proposal(
         &mut self,
         (signed, encoded, block): (SignedProposal, EncodedAnnouncement, Arc<Block>),
         round_offset: Round,
-        mempool: &mut Mempool,
         context: &mut Context,
     ) {
         self.track_proposal(&signed, context);
-        self.call_propagator(mempool, context, |it, context| {
-            it.send_proposal(signed, encoded, round_offset, context)
-        });
+        self.call_propagator(context, |it, context| it.send_proposal(signed, encoded, round_offset, context));
         self.announced_blocks.push(block);
     }
 
@@ -115,22 +96,20 @@ impl BlockPipeline {
         &mut self,
         from: ValidatorIndex,
         message: PropagationMessage,
-        mempool: &mut Mempool,
         context: &mut Context,
     ) {
-        self.call_propagator(mempool, context, |it, context| it.handle_message(from, message, context));
+        self.call_propagator(context, |it, context| it.handle_message(from, message, context));
     }
 
     pub(crate) fn handle_verified_transactions(
         &mut self,
         block_id: BlockId,
         results: Vec<Result<VerifiedTransaction, TransactionId>>,
-        mempool: &mut Mempool,
         context: &mut Context,
     ) {
         self.budget.end_job(context.now.monotonic);
         self.running_signature_count = self.running_signature_count.saturating_sub(results.len());
-        self.call_propagator(mempool, context, |it, context| {
+        self.call_propagator(context, |it, context| {
             it.handle_verified_transactions(block_id, results, context)
         });
     }
@@ -143,31 +122,26 @@ impl BlockPipeline {
         }
     }
 
-    pub(crate) fn handle_timeout(&mut self, mempool: &mut Mempool, context: &mut Context) {
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         for block in std::mem::take(&mut self.announced_blocks) {
-            self.attach_block(block, mempool, context);
+            self.attach_block(block, context);
         }
         if self.get_next_deadline().is_some_and(|deadline| deadline <= context.now.monotonic) {
-            self.call_propagator(mempool, context, |it, context| it.handle_timeout(context));
+            self.call_propagator(context, |it, context| it.handle_timeout(context));
         }
     }
 
     /// A vote for a block shows that its signer holds the block.
-    pub(crate) fn add_holder(&mut self, signed: SignedVote, mempool: &mut Mempool, context: &mut Context) {
+    pub(crate) fn add_holder(&mut self, signed: SignedVote, context: &mut Context) {
         if let Some(BlockKey { height, block_id }) = BlockKey::from_vote(&signed.vote) {
-            self.call_propagator(mempool, context, |it, context| {
+            self.call_propagator(context, |it, context| {
                 it.add_holder(height, signed.vote.round, block_id, signed.signer, context)
             });
         }
     }
 
     /// Fetches the block of `certificate` whatever happened to its proposal.
-    pub(crate) fn require_block(
-        &mut self,
-        certificate: &Certificate,
-        mempool: &mut Mempool,
-        context: &mut Context,
-    ) {
+    pub(crate) fn require_block(&mut self, certificate: &Certificate, context: &mut Context) {
         let Some(key) = BlockKey::from_vote(&certificate.vote) else { return };
         if certificate.get_decision().is_some() {
             self.record_decision(key, certificate, context.now);
@@ -175,9 +149,9 @@ impl BlockPipeline {
             self.track_candidate(key, context.now).timeline.prevote_quorum_at = Some(context.now.wall);
         }
         if self.get_block(key).is_some() {
-            return self.advance_candidate(key, mempool, context);
+            return self.advance_candidate(key, context);
         }
-        self.call_propagator(mempool, context, |it, context| {
+        self.call_propagator(context, |it, context| {
             it.require_block(key.height, key.block_id, certificate.iter_signers().collect(), context);
             if certificate.get_decision().is_some() {
                 it.record_decision(key, context);
@@ -186,18 +160,18 @@ impl BlockPipeline {
     }
 
     /// Takes a block that did not come through the propagator.
-    pub(crate) fn insert_block(&mut self, block: Arc<Block>, mempool: &mut Mempool, context: &mut Context) {
+    pub(crate) fn insert_block(&mut self, block: Arc<Block>, context: &mut Context) {
         self.track_candidate(BlockKey::from_block(&block), context.now);
         self.propagator.insert_block(block.clone());
-        self.attach_block(block, mempool, context);
+        self.attach_block(block, context);
     }
 
     /// Takes a block whose transaction signatures are verified or that is decided.
-    fn attach_block(&mut self, block: Arc<Block>, mempool: &mut Mempool, context: &mut Context) {
+    fn attach_block(&mut self, block: Arc<Block>, context: &mut Context) {
         let key = BlockKey::from_block(&block);
         let Some(candidate) = self.candidates.get_mut(&key) else { return };
         candidate.set_block(block, context.now);
-        self.advance_candidate(key, mempool, context);
+        self.advance_candidate(key, context);
     }
 
     /// Returns when the block of an admitted proposal last came closer to a verdict.

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use jonquil_mempool::Mempool;
 use jonquil_propagation::BlockKey;
 use jonquil_types::{Block, BlockId, ExecutionOutput, Height, Now};
 
 use super::{BlockPipeline, Candidate, Verdict};
 use crate::context::Context;
+use crate::ingress::Command;
 use crate::{Action, ExecutionJob, HaltReason};
 
 impl BlockPipeline {
@@ -21,13 +21,20 @@ impl BlockPipeline {
             .is_some_and(|parent| parent.get_metadata().validator_change.is_none())
     }
 
-    /// Starts whatever the blocks at `height` are ready for, and reports their statuses again.
-    pub(crate) fn advance_height(&mut self, height: Height, mempool: &mut Mempool, context: &mut Context) {
-        let keys: Vec<_> = self.candidates.keys().copied().filter(|key| key.height == height).collect();
-        keys.into_iter().for_each(|key| self.advance_candidate(key, mempool, context));
+    /// Continues the validations that have waited for the nonces of a snapshot.
+    pub(crate) fn resume_validation(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.has_deferred_validation) {
+            self.advance_height(self.get_next_height(), context);
+        }
     }
 
-    pub(super) fn advance_candidate(&mut self, key: BlockKey, mempool: &mut Mempool, context: &mut Context) {
+    /// Starts whatever the blocks at `height` are ready for, and reports their statuses again.
+    pub(crate) fn advance_height(&mut self, height: Height, context: &mut Context) {
+        let keys: Vec<_> = self.candidates.keys().copied().filter(|key| key.height == height).collect();
+        keys.into_iter().for_each(|key| self.advance_candidate(key, context));
+    }
+
+    pub(super) fn advance_candidate(&mut self, key: BlockKey, context: &mut Context) {
         self.changed_keys.push_back(key);
         if let Some(decided_key) = self.decisions.get(&key.height).map(|decided| decided.key) {
             self.execute_decided_block(context);
@@ -42,7 +49,7 @@ impl BlockPipeline {
         let Some(block) = self.get_block(key).cloned().filter(|_| !self.is_state_stale()) else { return };
         let is_attached = self.is_attached(&block);
         if is_attached && self.is_participating(context) {
-            self.start_validation(&block, mempool, context)
+            self.start_validation(&block, context)
         } else if !is_attached && key.height == self.get_next_height() {
             self.candidates.entry(key).or_default().verdict = Verdict::Orphaned
         }
@@ -60,12 +67,16 @@ impl BlockPipeline {
         }
     }
 
-    fn start_validation(&mut self, block: &Arc<Block>, mempool: &mut Mempool, context: &mut Context) {
+    fn start_validation(&mut self, block: &Arc<Block>, context: &mut Context) {
         let (key, parent_key, metadata) =
             (BlockKey::from_block(block), BlockKey::from_parent_of(block), block.get_metadata());
         let candidate = self.candidates.get(&key).filter(|it| it.verdict == Verdict::Unchecked);
         let parent = self.get_block(parent_key).map(Arc::as_ref).or(self.chain.get_tip());
         let Some(candidate) = candidate else { return };
+        if !self.replay_validator.is_ready() {
+            self.has_deferred_validation = true;
+            return;
+        }
         let Some(schedule) = self.chain.get_child_schedule(parent) else { return };
         let arrival_time = candidate.timeline.first_shard_at.unwrap_or(context.now.wall);
         let is_fresh = self.chain.is_fresh_child(block, parent, arrival_time, context.proposal_disk_delay);
@@ -75,14 +86,15 @@ impl BlockPipeline {
             && metadata.validator_change.as_ref().is_none_or(|signed| {
                 signed.verify_versioned_approvals(context.get_committee(), metadata.rules_version).is_ok()
             });
-        let checked =
-            is_valid.then(|| mempool.check_descendant(block, &self.list_checked_blocks(parent_key)).ok());
+        let checked = is_valid.then(|| {
+            self.replay_validator.check_descendant(block, &self.list_checked_blocks(parent_key)).ok()
+        });
         let Some(checked) = checked.flatten() else { return self.reject_candidate(key, context) };
         // The header of a block with older rules may name any proposer.
         if fresh_round.is_some() {
             context.record_proposal_time(block.get_header(), candidate.arrived_at);
         }
-        mempool.record_undecided(&checked);
+        context.push_command(Command::RecordUndecided(checked.clone()));
         let candidate = self.track_candidate(key, context.now);
         candidate.work = checked.get_work();
         (candidate.verdict, candidate.checked) =
@@ -91,13 +103,13 @@ impl BlockPipeline {
             // The usual case, which saves the prevote two hand-offs between threads.
             Some(certificate) if self.chain.has_all_signatures(certificate) => {
                 let is_valid = certificate.check_signers(context.get_committee()).is_ok();
-                self.finish_validation(key.block_id, is_valid, mempool, context);
+                self.finish_validation(key.block_id, is_valid, context);
             }
             Some(certificate) => context.push_action(Action::VerifyCertificate {
                 block_id: key.block_id,
                 certificate: certificate.clone(),
             }),
-            None => self.finish_validation(key.block_id, true, mempool, context),
+            None => self.finish_validation(key.block_id, true, context),
         }
     }
 
@@ -111,7 +123,6 @@ impl BlockPipeline {
         &mut self,
         block_id: BlockId,
         is_certificate_valid: bool,
-        mempool: &mut Mempool,
         context: &mut Context,
     ) {
         let Some((&key, candidate)) = self.find_complete_candidate(block_id) else { return };
@@ -121,7 +132,7 @@ impl BlockPipeline {
         }
         candidate.verdict = Verdict::Valid { fresh_round };
         self.changed_keys.push_back(key);
-        self.advance_height(key.height + 1, mempool, context);
+        self.advance_height(key.height + 1, context);
     }
 
     /// Takes the verdict from each block that has lost its parent. The worker has dropped its overlay with the parent's.

@@ -3,8 +3,8 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use jonquil_mempool::Mempool;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{Block, BlockId, CertifiedBlock, Header, Height, NonceKey, RulesVersion, Timestamp};
 
@@ -74,9 +74,10 @@ impl SnapshotHistory {
         self.recent_blocks.push_back(certified);
     }
 
-    pub(crate) fn commit_nonces(&self, mempool: &mut Mempool) {
-        mempool.restore_nonces(&self.nonces, self.checkpoint_header.time);
-        self.recent_blocks.back().inspect(|tip| mempool.commit_block(&tip.block));
+    /// Returns the replay expiries and the last block of a complete history.
+    pub(crate) fn take_nonces(&mut self) -> (Vec<(NonceKey, Timestamp)>, Arc<Block>) {
+        let tip = self.recent_blocks.back().expect("a complete history has the block of the snapshot");
+        (std::mem::take(&mut self.nonces), tip.block.clone())
     }
 
     pub(crate) fn into_recent_blocks(self) -> VecDeque<CertifiedBlock> {
@@ -86,10 +87,9 @@ impl SnapshotHistory {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::time::Duration;
 
-    use jonquil_mempool::MempoolConfig;
+    use jonquil_mempool::{Mempool, MempoolConfig};
     use jonquil_types::testing::{
         build_genesis, certify_vote, derive_validator_key, sign_session_transaction,
     };
@@ -135,8 +135,10 @@ mod tests {
         }
         let mut mempool = Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0);
         let successor = build_block(3, sign_at_height(Some(get_time(1)), 3));
-        assert!(mempool.check_block(&successor).is_err());
-        history.commit_nonces(&mut mempool);
-        assert_eq!(mempool.check_block(&successor), Ok(()));
+        assert!(mempool.create_validator().check_block(&successor).is_err());
+        let (nonces, tip) = history.take_nonces();
+        mempool.restore_nonces(&nonces, tip.get_header().time);
+        mempool.commit_block(&tip);
+        assert_eq!(mempool.create_validator().check_block(&successor), Ok(()));
     }
 }

@@ -1,14 +1,13 @@
 //! Follows a commit: records the nonces of its block at once, and removes the entries that they exclude in steps.
 
-use std::borrow::Borrow;
-use std::sync::Arc;
-
 use jonquil_types::{Block, NonceKey, SessionStatus, Timestamp, Transaction};
 
-use super::block_records::{BlockRecords, NonceRecord};
-use super::containers::Slot;
-use super::replay::convert_expiry_to_floor;
-use super::{Availability, Mempool, PREFETCH_COUNT};
+use super::{Availability, Mempool};
+use crate::CheckedBlock;
+use crate::PREFETCH_COUNT;
+use crate::containers::Slot;
+use crate::replay::convert_expiry_to_floor;
+use crate::replay::{BlockRecords, NonceRecord};
 
 /// One commit expires at most this many transactions.
 const MAX_EXPIRY_COUNT: usize = 4096;
@@ -25,43 +24,37 @@ impl Mempool {
     /// Records the nonces of `block`, and removes the pending transactions that they exclude or that have expired.
     /// Call it in ascending height. Heights may jump when the replay set is rebuilt.
     pub fn commit_block(&mut self, block: &Block) {
-        self.begin_commit(block);
+        self.apply_commit(&CheckedBlock::from_decided(block, self.seed));
         self.remove_committed(usize::MAX);
     }
 
     /// Like [`Self::commit_block`], but leaves the removal, which no vote waits for, to
     /// [`Self::remove_committed`]. Until then the transactions still count as pending.
-    pub fn begin_commit(&mut self, block: impl Borrow<Block>) {
-        let block = block.borrow();
+    pub fn apply_commit(&mut self, block: &CheckedBlock) {
         self.remove_committed(usize::MAX);
         self.enqueue_backlog(usize::MAX);
-        let records = self.forget_decided(block).unwrap_or_else(|| Arc::new(self.collect_records(block)));
-        let time = block.get_header().time;
-        self.replay_set.advance_time(time);
-        self.replay_set.insert_nonces(records.as_slice(), |record| (record.key, record.expiry));
-        self.accepted_byte_count += u64::from(block.get_header().body_bytes);
-        self.committed_height = block.get_height();
-        self.conflicts.remove_obsolete(|item| {
-            item.get_window().expires_at <= time || self.replay_set.is_replayed(item)
+        self.forget_decided(block);
+        self.replay_set.update_value(|set| {
+            set.advance_time(block.time);
+            set.insert_nonces(block.records.as_slice(), |record| (record.key, record.expiry));
+            set.applied_height = block.height;
         });
-        self.removal = Some((records, 0));
-    }
-
-    /// Returns the records of a block that this node has not checked.
-    fn collect_records(&self, block: &Block) -> BlockRecords {
-        let mut records = BlockRecords::new(block.get_transactions().len(), self.seed);
-        for chunk in block.get_transactions().chunks(PREFETCH_COUNT) {
-            chunk.iter().for_each(Transaction::prefetch_envelope);
-            chunk.iter().for_each(|transaction| _ = records.add_transaction(transaction));
-        }
-        records
+        self.accepted_byte_count += u64::from(block.body_bytes);
+        self.committed_height = block.height;
+        let is_obsolete = |item: &Transaction| {
+            item.get_window().expires_at <= block.time || self.replay_set.is_replayed(item)
+        };
+        self.conflicts.remove_obsolete(is_obsolete, &mut self.store);
+        self.removal = Some((block.records.clone(), 0));
     }
 
     /// Records nonces, each with its replay expiry, that were committed by `time`, and removes the pending transactions
     /// that they exclude or that have expired.
     pub fn restore_nonces(&mut self, nonces: &[(NonceKey, Timestamp)], time: Timestamp) {
-        self.replay_set.advance_time(time);
-        self.replay_set.insert_nonces(nonces, |nonce| *nonce);
+        self.replay_set.update_value(|set| {
+            set.advance_time(time);
+            set.insert_nonces(nonces, |nonce| *nonce);
+        });
         if self.get_transaction_count() == 0 {
             return;
         }
@@ -84,7 +77,7 @@ impl Mempool {
         self.removal.is_some()
     }
 
-    /// Continues the work of [`Self::begin_commit`] for `max_count` transactions of its block, and for the others of
+    /// Continues the work of [`Self::apply_commit`] for `max_count` transactions of its block, and for the others of
     /// their client sessions.
     pub fn remove_committed(&mut self, mut max_count: usize) {
         let Some((block, start)) = self.removal.take() else { return };
@@ -116,7 +109,7 @@ impl Mempool {
         };
         let sessions = Vec::from_iter(records.iter().map(take_session));
         for entry in slots.iter().map(|slot| &self.queues.entries[*slot]) {
-            self.prefix_index.prefetch_key(self.mask_prefix(entry.id_head as u32));
+            self.prefix_index.prefetch_key(entry.id_head as u32);
             entry.transaction.prefetch_id();
         }
         for (record, (range, next)) in records.iter().zip(sessions) {
@@ -133,6 +126,7 @@ impl Mempool {
                     own.blocked_height = own.blocked_height.max(self.committed_height);
                 }
                 last = Some(last.map_or(own, |earlier| self.follow_predecessor(own, Some(earlier))));
+                self.store.remove_verified(entry.transaction);
             }
             if let Some(slot) = next {
                 self.release_successor(slot, record.floor, last.filter(|_| id_sum == record.id_sum));

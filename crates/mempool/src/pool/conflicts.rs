@@ -8,7 +8,9 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
-use jonquil_types::{Transaction, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{Transaction, TransactionId, ValidatorIndex, VerifiedTransaction};
+
+use crate::StoreWriter;
 
 /// The store holds the pool's `max_bytes` divided by this, by default two full blocks.
 const CAPACITY_DIVISOR: usize = 12;
@@ -44,8 +46,8 @@ impl ConflictStore {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.by_prefix.is_empty()
+    pub fn iter_ids(&self) -> impl Iterator<Item = TransactionId> {
+        self.by_prefix.iter().map(|entry| entry.1.get_id())
     }
 
     pub fn find_transactions(&self, prefix: u32) -> impl Iterator<Item = &VerifiedTransaction> {
@@ -59,7 +61,9 @@ impl ConflictStore {
         transaction: VerifiedTransaction,
         prefix: u32,
         origin: ValidatorIndex,
+        store: &mut StoreWriter,
     ) {
+        store.insert_verified(&transaction);
         let max_bytes =
             self.capacity / (self.origins.len() + usize::from(!self.origins.contains_key(&origin)));
         let (queue, hasher) = (self.origins.entry(origin).or_default(), &self.hasher);
@@ -67,14 +71,14 @@ impl ConflictStore {
         queue.transactions.push_back((prefix, transaction.clone()));
         self.by_prefix
             .insert_unique(hasher.hash_one(prefix), (prefix, transaction), |entry| hasher.hash_one(entry.0));
-        queue.remove_oldest(&mut self.by_prefix, hasher, max_bytes, |_| false);
+        queue.remove_oldest(&mut self.by_prefix, hasher, max_bytes, |_| false, store);
     }
 
     /// Removes each origin's oldest transactions while `is_obsolete` holds for them.
-    pub fn remove_obsolete(&mut self, is_obsolete: impl Fn(&Transaction) -> bool) {
+    pub fn remove_obsolete(&mut self, is_obsolete: impl Fn(&Transaction) -> bool, store: &mut StoreWriter) {
         let max_bytes = self.capacity / self.origins.len().max(1);
         self.origins.retain(|_, queue| {
-            queue.remove_oldest(&mut self.by_prefix, &self.hasher, max_bytes, &is_obsolete);
+            queue.remove_oldest(&mut self.by_prefix, &self.hasher, max_bytes, &is_obsolete, store);
             !queue.transactions.is_empty()
         });
     }
@@ -88,6 +92,7 @@ impl OriginQueue {
         hasher: &FixedState,
         max_bytes: usize,
         is_obsolete: impl Fn(&Transaction) -> bool,
+        store: &mut StoreWriter,
     ) {
         while let Some(oldest) =
             self.transactions.pop_front_if(|entry| self.byte_count > max_bytes || is_obsolete(&entry.1))
@@ -95,6 +100,7 @@ impl OriginQueue {
             self.byte_count -= get_charged_size(&oldest.1);
             let entry = by_prefix.find_entry(hasher.hash_one(oldest.0), |entry| *entry == oldest);
             entry.expect("each queued transaction is indexed").remove();
+            store.remove_verified(oldest.1);
         }
     }
 }

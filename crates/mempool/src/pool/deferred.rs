@@ -10,10 +10,11 @@ use hashbrown::hash_table::Entry as TableEntry;
 use jonquil_types::limits::MAX_BLOCK_TRANSACTIONS;
 use jonquil_types::{MonotonicTime, Priority, Timestamp};
 
-use super::containers::Slot;
+use super::Mempool;
 use super::entry::{Entry, Location, SignerHash, SortKey};
 use super::queues::Lane;
-use super::{Mempool, PREFETCH_COUNT};
+use crate::PREFETCH_COUNT;
+use crate::containers::Slot;
 
 /// An entry is enqueued after this many later ones, which bounds the work that is left to a selection.
 const MAX_DEFERRED_COUNT: usize = 3 * MAX_BLOCK_TRANSACTIONS;

@@ -12,7 +12,7 @@ use super::{Inserted, Mempool};
 
 impl Mempool {
     pub fn can_be_dependent(&self, transaction: &Transaction) -> bool {
-        transaction.is_skip() || transaction.is_in_session() && self.is_removal(transaction)
+        transaction.is_skip() || transaction.is_in_session() && self.rules.is_removal(transaction)
     }
 
     /// Whether the transaction `id` is pending as a dependent.

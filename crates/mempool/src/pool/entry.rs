@@ -2,8 +2,8 @@
 //! allocated the transaction, and entries are adjacent in order of arrival.
 
 use jonquil_types::{
-    Height, MonotonicTime, NonceKey, Priority, SessionStatus, Timestamp, TransactionId, ValidatorIndex,
-    ValidityWindow, VerifiedTransaction,
+    Height, MonotonicTime, NonceKey, Priority, SessionStatus, Timestamp, ValidatorIndex, ValidityWindow,
+    VerifiedTransaction,
 };
 
 use super::fees::Reservation;
@@ -49,7 +49,7 @@ pub enum Acceptance {
 
 pub struct Entry {
     pub transaction: VerifiedTransaction,
-    /// As in [`get_id_head`].
+    /// As in [`get_id_head`](crate::replay::get_id_head).
     pub id_head: u64,
     pub signer_hash: SignerHash,
     pub nonce_key: NonceKey,
@@ -79,11 +79,6 @@ pub struct Entry {
     pub links: QueueLinks,
 }
 
-/// Returns the first 64 bits of `id`. The low 32 are its prefix.
-pub fn get_id_head(id: &TransactionId) -> u64 {
-    u64::from_le_bytes(id.0.as_chunks().0[0])
-}
-
 impl Location {
     /// Whether the round robin of a selection reaches the entry.
     pub fn is_selectable(self) -> bool {
@@ -107,7 +102,7 @@ impl Location {
 
 impl Entry {
     pub fn get_work(&self) -> u64 {
-        super::compute_base_work(&self.transaction) + u64::from(self.cost)
+        crate::payload_rules::compute_base_work(&self.transaction) + u64::from(self.cost)
     }
 
     pub fn get_availability(&self) -> Availability {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jonquil_types::Timestamp;
 
-use super::containers::Slot;
+use crate::containers::Slot;
 
 /// A bucket spans about a second.
 const BUCKET_BITS: u32 = 20;

@@ -15,9 +15,9 @@ use hashbrown::HashMap;
 use jonquil_types::{SessionStatus, Timestamp};
 
 use super::Mempool;
-use super::containers::Slot;
 use super::entry::{Entry, Location};
 use super::nonce_index::Neighbors;
+use crate::containers::Slot;
 
 /// The block time from when a valid entry is first blocked, or loses its previous entry, to its deadline.
 pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(2);

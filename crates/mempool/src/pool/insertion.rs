@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use jonquil_types::{Funding, Height, Now, Transaction, ValidatorIndex, ValidityWindow, VerifiedTransaction};
 
-use super::containers::Slot;
-use super::entry::{Acceptance, Entry, Location, get_id_head};
+use super::entry::{Acceptance, Entry, Location};
 use super::nonce_index::Neighbors;
 use super::quota::{Quota, Usage};
 use super::{AdmissionError, Inserted, Mempool};
+use crate::containers::Slot;
+use crate::replay::get_id_head;
+use crate::store::get_full_prefix;
 
 /// Expired transactions that one insertion removes, so that expiry keeps up with any arrival rate.
 const EXPIRIES_PER_INSERTION: usize = 2;
@@ -86,8 +88,8 @@ impl Mempool {
             is_gap_overdue: false,
             origin,
             acceptance: if self.own_index == Some(origin) { Acceptance::Local } else { Acceptance::Gossip },
-            priority: self.classify_transaction(&transaction),
-            cost: self.compute_cost(&transaction),
+            priority: self.rules.classify_transaction(&transaction),
+            cost: self.rules.compute_cost(&transaction),
             arrived_at: now.monotonic,
             arrival_index: self.arrival_count,
             blocked_height: Height(0),
@@ -118,7 +120,7 @@ impl Mempool {
     fn store_conflicting(&mut self, transaction: VerifiedTransaction, origin: ValidatorIndex) {
         let id = transaction.get_id();
         if self.find_conflicting(&id).is_none() {
-            self.conflicts.insert_transaction(transaction, self.get_prefix(&id), origin);
+            self.conflicts.insert_transaction(transaction, get_full_prefix(&id), origin, &mut self.store);
         }
     }
 
@@ -142,7 +144,7 @@ impl Mempool {
             quota.check_usage(Usage { transaction_weight, account_weight, origin, is_local })
         };
         if lead > POST_DATING_MARGIN {
-            if is_local && !(self.post_dating_function)(transaction.get_payload()) {
+            if is_local && !(self.rules.post_dating_function)(transaction.get_payload()) {
                 return Err(AdmissionError::PostDatedOrder);
             }
             if self.post_dated_quota.is_reserved_for_others(origin) {
@@ -209,9 +211,10 @@ impl Mempool {
             *position = self.deferred.get_next_position();
         }
         let Entry { location, id_head, nonce_key, valid_from, expires_at, .. } = entry;
+        self.store.insert_verified(&entry.transaction);
         let slot = self.queues.entries.insert_value(entry);
         self.add_usage(slot);
-        self.prefix_index.insert_slot(self.mask_prefix(id_head as u32), slot);
+        self.prefix_index.insert_slot(id_head as u32, slot);
         let neighbors = self.nonce_index.insert_slot(nonce_key, valid_from, slot);
         if let Some(fees) = &mut self.fees {
             fees.record_insertion(slot, &self.queues.entries[slot]);
@@ -247,11 +250,12 @@ impl Mempool {
     /// The caller must update the gap timers of its neighbors afterwards.
     fn take_entry(&mut self, slot: Slot) -> Entry {
         let entry = self.take_unindexed_entry(slot);
+        self.store.remove_verified(entry.transaction.clone());
         self.nonce_index.remove_slot(entry.nonce_key, entry.valid_from);
         entry
     }
 
-    /// [`Self::take_entry`] for an entry that has left the nonce index.
+    /// [`Self::take_entry`] for an entry that has left the nonce index. The caller removes it from the store.
     #[inline]
     pub(super) fn take_unindexed_entry(&mut self, slot: Slot) -> Entry {
         let (location, weight) = (self.queues.entries[slot].location, self.subtract_usage(slot));
@@ -268,7 +272,7 @@ impl Mempool {
         }
         self.gap_timers.take_deadline(slot);
         let entry = self.queues.entries.remove_value(slot);
-        self.prefix_index.remove_slot(self.mask_prefix(entry.id_head as u32), slot);
+        self.prefix_index.remove_slot(entry.id_head as u32, slot);
         if !matches!(location, Location::Deferred(_) | Location::Included) {
             self.expiry_index.remove_slot(entry.expires_at, slot);
         }

@@ -6,9 +6,9 @@ use std::iter;
 use jonquil_types::ValidatorIndex;
 
 use super::Mempool;
-use super::containers::Slot;
 use super::entry::{Entry, Location};
 use super::queues::Lane;
+use crate::containers::Slot;
 
 fn sort_slots(slots: impl Iterator<Item = Slot>) -> Vec<Slot> {
     let mut slots = Vec::from_iter(slots);
@@ -19,7 +19,15 @@ fn sort_slots(slots: impl Iterator<Item = Slot>) -> Vec<Slot> {
 impl Mempool {
     /// # Panics
     /// If an index, a timer or a sum disagrees with the entries.
-    pub fn assert_invariants(&self) {
+    pub fn assert_invariants(&mut self) {
+        self.store.publish_changes();
+        let (index, mut ids) = (self.store.get_index(), BTreeSet::from_iter(self.conflicts.iter_ids()));
+        ids.extend(self.iter_entries().map(|(_, entry)| entry.transaction.get_id()));
+        assert!(ids.iter().all(|id| index.is_verified(id)), "the store lacks a transaction of the pool");
+        assert!(
+            index.get_transaction_count() <= ids.len() + index.get_unverified_count(),
+            "the store has a removed transaction"
+        );
         self.iter_entries().for_each(|(slot, entry)| self.assert_entry(slot, entry));
         self.assert_locations();
         self.assert_usage();

@@ -5,11 +5,8 @@
 //! Once `remove_committed` has finished, it holds none that a committed transaction excludes. Selection relies on both.
 //! An entry keeps its slot until it leaves the pool, and a dependent is in no queue or cursor.
 
-mod block_records;
-mod blocks;
 mod commit;
 mod conflicts;
-mod containers;
 mod deferred;
 mod dependents;
 mod entry;
@@ -23,57 +20,45 @@ mod ordering;
 mod post_dated;
 mod queues;
 mod quota;
-mod replay;
 mod selection;
 mod session_positions;
 mod sessions;
 mod submissions;
 mod undecided;
-mod unverified;
 
-use std::borrow::Borrow;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use jonquil_submission::{AdmissionError, Inserted};
-use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{
     Address, Height, MonotonicTime, Now, Priority, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,
 };
 use serde::{Deserialize, Serialize};
 
-use self::block_records::BlockRecords;
-pub use self::blocks::{BlockValidityError, CheckedBlock};
 use self::conflicts::ConflictStore;
-use self::containers::{Arena, Slot, SlotIndex};
 use self::deferred::DeferredList;
 pub use self::entry::SortKey;
-use self::entry::{Location, SignerHash, get_id_head};
+use self::entry::{Location, SignerHash};
 use self::expiry::ExpiryIndex;
 use self::fees::FeeState;
-pub use self::fees::{FeeJob, FeeReport, FundingList, ProposalDraft};
+pub use self::fees::{FeeJob, FeeReport, FundingList};
 use self::gaps::GapTimers;
 use self::insertion::Requirements;
 use self::nonce_index::NonceIndex;
 use self::post_dated::PostDatedSet;
 use self::queues::AccountQueues;
 use self::quota::Quota;
-pub use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
 pub use self::sessions::Availability;
 use self::undecided::UndecidedBlock;
-use self::unverified::UNVERIFIED_SLOT_OFFSET;
-
-/// Limit on the candidates that [`Mempool::visit_candidates`] reports per prefix.
-pub const MAX_PREFIX_CANDIDATES: usize = 8;
-/// Transactions whose cache misses overlap. Their cache lines must fit in the first-level cache.
-pub const PREFETCH_COUNT: usize = 32;
-/// The work of a signature check, the pool, the index and a short transaction's bytes.
-const BASE_WORK: u64 = 4;
-const BYTES_PER_WORK: usize = 256;
+use crate::containers::{Slot, SlotIndex};
+use crate::replay::{BlockRecords, get_id_head};
+use crate::single_writer::Writer;
+use crate::store::get_full_prefix;
+use crate::{PREFETCH_COUNT, PayloadRules, ReplaySet, ReplayValidator, StoreWriter};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -92,7 +77,7 @@ pub struct MempoolConfig {
     /// How far in the future `valid_from` may be.
     #[serde(with = "humantime_serde")]
     pub max_valid_from_lead: Duration,
-    /// Width of the prefix index, at most 32. Tests lower it to force collisions.
+    /// Width of the prefix index of the store, at most 32. Tests lower it to force collisions.
     pub prefix_bits: u32,
 }
 
@@ -110,23 +95,11 @@ impl Default for MempoolConfig {
     }
 }
 
-/// What a transaction takes of the two resources that limit admission.
-#[derive(Clone, Copy, Debug)]
-pub struct Charge {
-    /// As in [`Mempool::compute_work`].
-    pub work: u64,
-    /// A block has `MAX_BLOCK_COST` of it.
-    pub space: u64,
-}
-
 pub struct Mempool {
+    pub rules: PayloadRules,
+    /// Its owner also adds the unverified gossip, and publishes the changes.
+    pub store: StoreWriter,
     config: MempoolConfig,
-    classify: fn(&[u8]) -> Priority,
-    cost_function: fn(&[u8]) -> u32,
-    removal_function: fn(&[u8]) -> bool,
-    post_dating_function: fn(&[u8]) -> bool,
-    unpaid_function: fn(&[u8]) -> bool,
-    uniform_cost: Option<u32>,
     seed: u64,
     own_index: Option<ValidatorIndex>,
     unpublished_since: Option<MonotonicTime>,
@@ -140,12 +113,11 @@ pub struct Mempool {
     nonce_index: NonceIndex,
     expiry_index: ExpiryIndex,
     conflicts: ConflictStore,
-    unverified: Arena<Transaction>,
     /// The list has at most one block per height above `committed_height`.
     undecided: Vec<UndecidedBlock>,
     /// The last committed block, and how many of its records `remove_committed` has handled.
     removal: Option<(Arc<BlockRecords>, usize)>,
-    replay_set: ReplaySet,
+    replay_set: Writer<ReplaySet>,
     gap_timers: GapTimers,
     committed_height: Height,
     quota: Quota,
@@ -156,30 +128,13 @@ pub struct Mempool {
     fees: Option<FeeState>,
 }
 
-/// Returns the part of [`Mempool::compute_work`] that needs no decoding of the payload.
-fn compute_base_work(transaction: &Transaction) -> u64 {
-    BASE_WORK + (transaction.get_size() / BYTES_PER_WORK) as u64
-}
-
-/// Returns the largest fraction of a block's count, bytes and cost, times `MAX_BLOCK_COST`.
-fn compute_block_space(size: usize, cost: u32) -> u64 {
-    const BYTES_PER_SPACE: usize = MAX_BLOCK_BYTES / MAX_BLOCK_COST as usize;
-    const _: () = assert!(MAX_BLOCK_TRANSACTIONS == MAX_BLOCK_COST as usize);
-    u64::from(cost).max(size.div_ceil(BYTES_PER_SPACE) as u64)
-}
-
 impl Mempool {
     /// `classify` takes the payload. `seed` keys the hashers, so a node keeps it secret.
-    ///
-    /// The functions of the payload are not called for a transaction that has a profile, so they must agree with it.
+
     pub fn new(config: MempoolConfig, classify: fn(&[u8]) -> Priority, seed: u64) -> Self {
         Self {
-            classify,
-            cost_function: |_| 1,
-            removal_function: |_| false,
-            post_dating_function: |_| true,
-            unpaid_function: |_| false,
-            uniform_cost: None,
+            rules: PayloadRules::new(classify),
+            store: StoreWriter::new(config.prefix_bits, seed),
             seed,
             own_index: None,
             unpublished_since: None,
@@ -192,10 +147,9 @@ impl Mempool {
             nonce_index: NonceIndex::new(seed),
             expiry_index: ExpiryIndex::default(),
             conflicts: ConflictStore::new(config.max_bytes, seed),
-            unverified: Arena::new(),
             undecided: Vec::new(),
             removal: None,
-            replay_set: ReplaySet::new(seed),
+            replay_set: Writer::new(ReplaySet::new(seed)),
             gap_timers: GapTimers::new(seed),
             committed_height: Height(0),
             quota: Quota::new(config.max_transaction_count, config.max_bytes),
@@ -209,60 +163,32 @@ impl Mempool {
 
     /// `cost_function` takes the payload. Without it every transaction costs 1.
     pub fn with_cost_function(self, cost_function: fn(&[u8]) -> u32) -> Self {
-        Self { cost_function, ..self }
+        Self { rules: PayloadRules { cost_function, ..self.rules }, ..self }
     }
 
     /// Gives every transaction `cost`, whatever its payload and profile. The simulator fills blocks with it.
     pub fn with_uniform_cost(self, cost: u32) -> Self {
-        Self { uniform_cost: Some(cost), ..self }
+        Self { rules: PayloadRules { uniform_cost: Some(cost), ..self.rules }, ..self }
     }
 
     /// `removal_function` takes the payload. Without it no transaction is a removal.
     pub fn with_removal_function(self, removal_function: fn(&[u8]) -> bool) -> Self {
-        Self { removal_function, ..self }
+        Self { rules: PayloadRules { removal_function, ..self.rules }, ..self }
     }
 
     /// `post_dating_function` takes the payload. Without it every submission may be post-dated.
     pub fn with_post_dating_function(self, post_dating_function: fn(&[u8]) -> bool) -> Self {
-        Self { post_dating_function, ..self }
+        Self { rules: PayloadRules { post_dating_function, ..self.rules }, ..self }
     }
 
     /// `unpaid_function` takes a receipt. Without it every transaction has paid.
     pub fn with_unpaid_function(self, unpaid_function: fn(&[u8]) -> bool) -> Self {
-        Self { unpaid_function, ..self }
+        Self { rules: PayloadRules { unpaid_function, ..self.rules }, ..self }
     }
 
-    /// Whether `receipt` is that of a transaction that could not pay its fee.
-    pub fn is_unpaid_receipt(&self, receipt: &[u8]) -> bool {
-        (self.unpaid_function)(receipt)
-    }
-
-    /// Whether `transaction` only withdraws earlier ones, as a cancel does and a post-only order does not.
-    pub fn is_removal(&self, transaction: &Transaction) -> bool {
-        transaction
-            .get_profile()
-            .map_or_else(|| (self.removal_function)(transaction.get_payload()), |it| it.is_removal)
-    }
-
-    /// Returns what `transaction` counts toward [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST).
-    pub fn compute_cost(&self, transaction: &Transaction) -> u32 {
-        let known_cost = self.uniform_cost.or(transaction.get_profile().map(|profile| profile.cost));
-        known_cost.unwrap_or_else(|| (self.cost_function)(transaction.get_payload()))
-    }
-
-    /// Estimates the CPU time that `transaction` costs each validator, in the units of [`Self::compute_cost`].
-    pub fn compute_work(&self, transaction: &Transaction) -> u64 {
-        compute_base_work(transaction) + u64::from(self.compute_cost(transaction))
-    }
-
-    pub fn compute_charge(&self, transaction: &Transaction) -> Charge {
-        let cost = self.compute_cost(transaction);
-        let work = compute_base_work(transaction) + u64::from(cost);
-        Charge { work, space: compute_block_space(transaction.get_size(), cost) }
-    }
-
-    pub fn classify_transaction(&self, transaction: &Transaction) -> Priority {
-        transaction.get_profile().map_or_else(|| (self.classify)(transaction.get_payload()), |it| it.priority)
+    /// Returns a validator that continues from the last committed block. It shares the replay set with this pool.
+    pub fn create_validator(&self) -> ReplayValidator {
+        ReplayValidator::new(self.rules, self.seed, self.replay_set.create_reader())
     }
 
     /// Names the origin that stands for local clients. It has stricter limits, which keeps room for gossip.
@@ -317,18 +243,6 @@ impl Mempool {
         std::mem::take(&mut self.accepted_byte_count)
     }
 
-    pub fn get_prefix_bits(&self) -> u32 {
-        self.config.prefix_bits.min(u32::BITS)
-    }
-
-    fn mask_prefix(&self, prefix: u32) -> u32 {
-        prefix & ((1_u64 << self.get_prefix_bits()) - 1) as u32
-    }
-
-    fn get_prefix(&self, id: &TransactionId) -> u32 {
-        self.mask_prefix(u32::from_le_bytes([id.0[0], id.0[1], id.0[2], id.0[3]]))
-    }
-
     fn hash_signer(&self, signer: Address) -> SignerHash {
         FixedState::with_seed(self.seed).hash_one(signer)
     }
@@ -338,13 +252,8 @@ impl Mempool {
         &self.queues.entries[slot].transaction
     }
 
-    /// May return slots of other prefixes.
-    fn find_entry_slots(&self, prefix: u32) -> impl Iterator<Item = Slot> {
-        self.prefix_index.find_slots(prefix).filter(|slot| *slot < UNVERIFIED_SLOT_OFFSET)
-    }
-
     fn find_by_id(&self, id: &TransactionId) -> Option<Slot> {
-        self.find_entry_slots(self.get_prefix(id)).find(|slot| {
+        self.prefix_index.find_slots(get_full_prefix(id)).find(|slot| {
             let entry = &self.queues.entries[*slot];
             entry.id_head == get_id_head(id) && entry.transaction.get_id() == *id
         })
@@ -360,7 +269,7 @@ impl Mempool {
     }
 
     fn find_conflicting(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
-        self.conflicts.find_transactions(self.get_prefix(id)).find(|item| item.get_id() == *id)
+        self.conflicts.find_transactions(get_full_prefix(id)).find(|item| item.get_id() == *id)
     }
 
     /// Also finds a recent gossiped transaction that has lost its nonce or position to another.
@@ -406,15 +315,10 @@ impl Mempool {
         if is_outranked { Err(AdmissionError::NonceConflict) } else { Ok(Inserted::New) }
     }
 
-    fn prefetch_nonces(&self, transactions: &[impl Borrow<Transaction>]) {
-        transactions.iter().for_each(|item| item.borrow().prefetch_envelope());
-        transactions.iter().for_each(|item| self.replay_set.prefetch_nonce(item.borrow().get_nonce_key()));
-    }
-
     /// Overlaps the cache misses of [`Self::find_known_result`] for the first [`PREFETCH_COUNT`] of `transactions`.
     pub fn prefetch_lookups(&self, transactions: &[Transaction]) {
         let transactions = &transactions[..transactions.len().min(PREFETCH_COUNT)];
-        self.prefetch_nonces(transactions);
+        self.replay_set.prefetch_transactions(transactions);
         transactions.iter().for_each(|item| self.prefetch_id(item));
     }
 
@@ -424,7 +328,7 @@ impl Mempool {
     }
 
     fn prefetch_id(&self, transaction: &Transaction) {
-        self.prefix_index.prefetch_key(self.get_prefix(&transaction.get_id()));
+        self.prefix_index.prefetch_key(get_full_prefix(&transaction.get_id()));
     }
 
     /// Whether more gossip of `origin` may follow `count` transactions of `byte_count` bytes that are about to be inserted.
@@ -445,10 +349,12 @@ impl Mempool {
         let needs_replay_check = filtered_height != self.committed_height;
         self.visit_prefetched(transactions, needs_replay_check, |mempool, transaction| {
             let (origin, arrived_at) = arrivals.next().expect("arrivals has one item per transaction");
-            mempool.release_unverified(&transaction.get_id());
-            if !needs_replay_check || mempool.check_replay(&transaction).is_ok() {
-                let requirements = Requirements { is_space_checked: true, ..Requirements::default() };
-                _ = mempool.insert_entry(transaction, requirements, origin, arrived_at);
+            let (id, requirements) =
+                (transaction.get_id(), Requirements { is_space_checked: true, ..Requirements::default() });
+            if needs_replay_check && mempool.check_replay(&transaction).is_err()
+                || mempool.insert_entry(transaction, requirements, origin, arrived_at) != Ok(Inserted::New)
+            {
+                mempool.store.release_unverified(&id);
             }
         });
     }
@@ -462,7 +368,7 @@ impl Mempool {
         let mut remaining = transactions.into_iter();
         while let Some(chunk) = remaining.as_slice().chunks(PREFETCH_COUNT).next() {
             if needs_replay_check {
-                self.prefetch_nonces(chunk);
+                self.replay_set.prefetch_transactions(chunk);
             } else {
                 chunk.iter().for_each(|item| item.prefetch_envelope());
                 let successors = chunk.iter().filter(|item| item.get_after().is_some());
@@ -475,7 +381,7 @@ impl Mempool {
     }
 
     /// Returns those of `transactions` for which [`Self::needs_verification`] holds. It calls
-    /// [`Self::release_unverified`] for the others.
+    /// [`StoreWriter::release_unverified`] for the others.
     pub fn filter_unverified(&mut self, mut transactions: Vec<Transaction>) -> Vec<Transaction> {
         let mut kept_count = 0;
         for start in (0..transactions.len()).step_by(PREFETCH_COUNT) {
@@ -486,7 +392,7 @@ impl Mempool {
                     transactions.swap(kept_count, index);
                     kept_count += 1;
                 } else {
-                    self.release_unverified(&transactions[index].get_id());
+                    self.store.release_unverified(&transactions[index].get_id());
                 }
             }
         }
@@ -539,40 +445,6 @@ impl Mempool {
             } else if !self.remove_overdue_gap() {
                 return;
             }
-        }
-    }
-
-    /// Calls `visit(position, candidate)` for each transaction of [`Self::get_transaction`] whose ID agrees with
-    /// `prefixes[position]` on the low `prefix_bits` bits. Per position it visits at most
-    /// [`MAX_PREFIX_CANDIDATES`] pending ones, and as many conflicting ones. The prefix of an ID is
-    /// `u32::from_le_bytes(id[..4])`.
-    pub fn visit_candidates(&self, prefixes: &[u32], mut visit: impl FnMut(usize, &VerifiedTransaction)) {
-        let mut slots = Vec::new();
-        for (chunk, start) in prefixes.chunks(PREFETCH_COUNT).zip((0..).step_by(PREFETCH_COUNT)) {
-            chunk.iter().for_each(|prefix| self.prefix_index.prefetch_key(self.mask_prefix(*prefix)));
-            for (prefix, position) in chunk.iter().zip(start..) {
-                let matches = self.find_entry_slots(self.mask_prefix(*prefix));
-                slots.extend(matches.take(MAX_PREFIX_CANDIDATES).map(|slot| (position, slot)));
-            }
-            slots.iter().for_each(|(_, slot)| self.queues.entries.prefetch_value(*slot));
-            slots.iter().for_each(|(_, slot)| self.get_slot_transaction(*slot).prefetch_envelope());
-            for (position, slot) in slots.drain(..) {
-                let candidate = self.get_slot_transaction(slot);
-                if self.get_prefix(&candidate.get_id()) == self.mask_prefix(prefixes[position]) {
-                    visit(position, candidate);
-                }
-            }
-        }
-        if self.conflicts.is_empty() {
-            return;
-        }
-        for (position, prefix) in prefixes.iter().enumerate() {
-            let candidates =
-                self.conflicts.find_transactions(self.mask_prefix(*prefix)).take(MAX_PREFIX_CANDIDATES);
-            // One whose rival has expired may have been admitted since.
-            candidates
-                .filter(|item| self.find_by_id(&item.get_id()).is_none())
-                .for_each(|item| visit(position, item));
         }
     }
 }

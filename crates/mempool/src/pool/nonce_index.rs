@@ -4,8 +4,8 @@
 use jonquil_types::probing::Cell;
 use jonquil_types::{NonceKey, Timestamp};
 
-use super::containers::{Arena, CellIndex, ShardedTable, Slot};
 use super::session_positions::SessionPositions;
+use crate::containers::{Arena, CellIndex, ShardedTable, Slot};
 
 /// Stands for no slot. An `Option` would make a cell larger than half a cache line.
 const NO_SLOT: Slot = Slot::MAX;

@@ -2,8 +2,8 @@
 
 use jonquil_types::{Priority, Transaction};
 
-use super::PREFETCH_COUNT;
 use super::entry::Entry;
+use crate::PREFETCH_COUNT;
 
 /// No arrival index reaches the two highest bits.
 const SECTION_SHIFT: u32 = 62;

@@ -11,8 +11,8 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use jonquil_types::{Address, Timestamp, ValidatorIndex};
 
-use super::containers::{Slot, SumKey, SumTable};
 use super::entry::{Entry, SortKey};
+use crate::containers::{Slot, SumKey, SumTable};
 
 /// A hash of a signer. Signers that share one only share their order.
 type SignerKey = SumKey;

@@ -5,8 +5,8 @@ use std::iter;
 
 use jonquil_types::Priority;
 
-use super::containers::{Arena, Slot, SlotIndex};
 use super::entry::{Entry, Location, SignerHash, SortKey};
+use crate::containers::{Arena, Slot, SlotIndex};
 
 /// Queue entries that each arrival allows its account to search for the positions of late arrivals. Without a
 /// limit, an account that shuffles `valid_from` would cost quadratic time.

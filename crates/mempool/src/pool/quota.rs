@@ -6,8 +6,8 @@
 use jonquil_types::{Address, Now, Transaction, ValidatorIndex};
 
 use super::insertion::POST_DATING_MARGIN;
-use super::unverified::UNVERIFIED_SLOT_OFFSET;
 use super::{AdmissionError, Mempool};
+use crate::containers::Slot;
 
 /// One account holds at most the free space divided by this: 1/9 of an otherwise empty pool.
 const ACCOUNT_DIVISOR: usize = 8;
@@ -41,8 +41,8 @@ pub struct Usage {
 
 impl Quota {
     pub fn new(max_count: usize, max_bytes: usize) -> Self {
-        // The slots of both capacities together must stay below those of unverified transactions.
-        let max_count = max_count.min(UNVERIFIED_SLOT_OFFSET as usize / 2);
+        // The slots of both capacities together must fit in a `Slot`.
+        let max_count = max_count.min(Slot::MAX as usize / 4);
         let min_weight = (max_bytes / max_count.max(1)).max(1);
         Self {
             min_weight,

@@ -14,13 +14,15 @@ use jonquil_types::{
     is_within_dependent_limits,
 };
 
-use super::blocks::find_branch_expiry;
-use super::containers::Slot;
+use super::Mempool;
 use super::entry::Entry;
 use super::ordering::order_transactions;
 use super::queues::Lane;
-use super::replay::convert_expiry_to_floor;
-use super::{CheckedBlock, Mempool, compute_block_space};
+use crate::CheckedBlock;
+use crate::containers::Slot;
+use crate::payload_rules::compute_block_space;
+use crate::replay::convert_expiry_to_floor;
+use crate::replay::find_branch_expiry;
 
 /// `High` accounts that are served per `Normal` account, so that neither lane can starve the other.
 const HIGH_ACCOUNTS_PER_NORMAL: usize = 3;
@@ -43,7 +45,7 @@ pub struct SelectionRequest<'a> {
     pub block_time: Timestamp,
     pub max_count: usize,
     pub max_bytes: usize,
-    /// The block is full once its [`Mempool::compute_work`] reaches this.
+    /// The block is full once its [`PayloadRules::compute_work`](crate::PayloadRules::compute_work) reaches this.
     pub max_work: u64,
     /// The undecided ancestors of the block. Their nonces are excluded.
     pub ancestors: &'a [&'a CheckedBlock],
@@ -96,7 +98,7 @@ struct Selection<'a> {
 }
 
 impl Mempool {
-    /// Returns the transactions of a proposal, and removes nothing. They pass [`Mempool::check_block`] at
+    /// Returns the transactions of a proposal, and removes nothing. They pass the `ReplayValidator` at
     /// `request.block_time` once `request.ancestors` have committed.
     pub fn select_transactions(&mut self, mut request: SelectionRequest<'_>, now: Now) -> Vec<Transaction> {
         request.max_count = request.max_count.min(MAX_BLOCK_TRANSACTIONS);

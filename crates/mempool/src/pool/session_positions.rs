@@ -8,7 +8,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use jonquil_types::Timestamp;
 
-use super::containers::Slot;
+use crate::containers::Slot;
 
 /// One insertion or removal moves at most this many items of a deque.
 const MAX_MOVED_COUNT: usize = if cfg!(test) { 4 } else { 64 };

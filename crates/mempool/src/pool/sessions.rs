@@ -3,9 +3,12 @@
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Height, MonotonicTime, NonceKey, Timestamp, Transaction, TransactionId, ValidatorIndex};
 
-use super::containers::Slot;
-use super::entry::{Entry, get_id_head};
-use super::{Mempool, PREFETCH_COUNT};
+use super::Mempool;
+use super::entry::Entry;
+use crate::PREFETCH_COUNT;
+use crate::containers::Slot;
+use crate::replay::get_id_head;
+use crate::store::get_full_prefix;
 
 /// Since when a proposer with this pool could have included a transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,9 +77,9 @@ impl Mempool {
     /// so it reads no transaction, and no rule of validity may depend on it.
     pub fn list_availabilities(&self, ids: &[TransactionId]) -> Vec<Option<Availability>> {
         let (mut availabilities, entries) = (Vec::with_capacity(ids.len()), &self.queues.entries);
-        let find_slots = |id| self.find_entry_slots(self.get_prefix(id));
+        let find_slots = |id| self.prefix_index.find_slots(get_full_prefix(id));
         for chunk in ids.chunks(PREFETCH_COUNT) {
-            chunk.iter().for_each(|id| self.prefix_index.prefetch_key(self.get_prefix(id)));
+            chunk.iter().for_each(|id| self.prefix_index.prefetch_key(get_full_prefix(id)));
             chunk.iter().filter_map(|id| find_slots(id).next()).for_each(|slot| entries.prefetch_value(slot));
             availabilities.extend(chunk.iter().map(|id| {
                 let mut candidates = find_slots(id).map(|slot| &entries[slot]);

@@ -1,15 +1,12 @@
 //! Withdraws the transactions of undecided blocks from an upcoming proposer's selectable ones, so that its selection does
 //! not pass over them. Selection still skips whatever is left, so its validity does not depend on this.
 
-use std::sync::Arc;
-
-use jonquil_types::Block;
-
-use super::block_records::BlockRecords;
+use super::Mempool;
 use super::commit::take_records;
-use super::containers::Slot;
 use super::entry::{Entry, Location};
-use super::{CheckedBlock, Mempool, PREFETCH_COUNT};
+use crate::CheckedBlock;
+use crate::PREFETCH_COUNT;
+use crate::containers::Slot;
 
 pub(super) struct UndecidedBlock {
     block: CheckedBlock,
@@ -89,13 +86,11 @@ impl Mempool {
         true
     }
 
-    /// Forgets the blocks up to the height of `committed`, and returns its records if it was one of them. The removal of
-    /// its nonces handles its own entries.
-    pub(super) fn forget_decided(&mut self, committed: &Block) -> Option<Arc<BlockRecords>> {
-        let decided = self.undecided.extract_if(.., |item| item.block.id == committed.get_id()).last();
-        self.forget_undecided(|block| block.height <= committed.get_height());
+    /// Forgets the blocks up to the height of `committed`. The removal of its nonces handles its own entries.
+    pub(super) fn forget_decided(&mut self, committed: &CheckedBlock) {
+        let decided = self.undecided.extract_if(.., |item| item.block.id == committed.id).last();
+        self.forget_undecided(|block| block.height <= committed.height);
         self.decided_arrival_count = decided.as_ref().map_or(self.arrival_count, |item| item.arrival_count);
-        decided.map(|item| item.block.records)
     }
 
     /// Makes the transactions of the blocks for which `is_lost` holds selectable again.

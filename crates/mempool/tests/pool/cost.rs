@@ -19,7 +19,7 @@ fn selection_defers_what_exceeds_the_block_cost_and_validation_rejects_it() {
 
     let block = build_block(100, transactions.into_iter().map(|item| item.into_inner()).collect());
     let expected = BlockValidityError::ExcessiveCost(4 * EXPENSIVE_COST + 1);
-    assert_eq!(fixture.mempool.check_block(&block), Err(expected));
+    assert_eq!(fixture.mempool.create_validator().check_block(&block), Err(expected));
     assert_eq!(3 * EXPENSIVE_COST + 1, MAX_BLOCK_COST);
     assert_eq!(get_nonces(&fixture.commit_next_block(10)), [0, 1, 2, 4]);
     assert_eq!(get_nonces(&fixture.commit_next_block(10)), [3]);

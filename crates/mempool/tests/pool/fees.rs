@@ -127,7 +127,13 @@ fn a_committed_fee_stays_reserved_until_the_state_has_its_block() {
     let first = sign_payload(1, 0, NORMAL);
     assert_eq!(fixture.submit_transaction(first.clone()), ACCEPTED);
     let position = BlockPosition { height: Height(1), time: build_time(1), ..Default::default() };
-    fixture.pool.mempool.begin_commit(Block::new(position, Default::default(), vec![first.into_inner()]));
+    fixture.pool.mempool.apply_commit(
+        &fixture
+            .pool
+            .mempool
+            .create_validator()
+            .commit_block(&Block::new(position, Default::default(), vec![first.into_inner()]), None),
+    );
     assert_eq!(fixture.submit_transaction(sign_payload(1, 1, NORMAL)), REFUSED);
     // The same block has credited another fee.
     fixture.state_height = Height(1);
@@ -306,7 +312,13 @@ fn superseded_transfer_reserves_nothing() {
     let (removal, payment) = (sign_at_position(None, 1, b"remove1"), sign_at_position(Some(1), 2, NORMAL));
     assert_eq!(fixture.submit_transaction(sign_at_position(None, 0, &90_u64.to_le_bytes())), ACCEPTED);
     assert_eq!(fixture.submit_call(vec![removal.clone(), payment.clone()]), [ACCEPTED, REFUSED]);
-    fixture.pool.mempool.begin_commit(build_block(1, strip_verification([&removal])));
+    fixture.pool.mempool.apply_commit(
+        &fixture
+            .pool
+            .mempool
+            .create_validator()
+            .commit_block(&build_block(1, strip_verification([&removal])), None),
+    );
     assert_eq!(fixture.submit_transaction(payment), ACCEPTED);
 }
 

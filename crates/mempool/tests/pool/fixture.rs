@@ -151,7 +151,7 @@ impl Fixture {
     pub fn commit_next_block(&mut self, max_count: usize) -> Vec<Transaction> {
         let transactions = self.select_at(self.time_ms + 200, max_count);
         let block = build_block(self.time_ms, transactions.clone());
-        assert_eq!(self.mempool.check_block(&block), Ok(()));
+        assert_eq!(self.mempool.create_validator().check_block(&block), Ok(()));
         self.mempool.commit_block(&block);
         transactions
     }

@@ -7,6 +7,7 @@ mod fees;
 mod fixture;
 mod random_operations;
 mod random_sessions;
+mod replay_validator;
 mod selection;
 mod sessions;
 mod undecided;
@@ -24,9 +25,14 @@ fn conflicting_gossip_is_stored_for_reconstruction_and_never_selected() {
     // The store has 128 KiB for each of two origins.
     let mut fixture = Fixture::new(MempoolConfig { max_bytes: 3 << 20, ..MempoolConfig::default() });
     let [pending, rival, local_rival] = [NORMAL, HIGH, b"local"].map(|payload| sign_payload(1, 1, payload));
-    let count_visits = |fixture: &Fixture, transaction: &VerifiedTransaction| {
+    let count_visits = |fixture: &mut Fixture, transaction: &VerifiedTransaction| {
+        fixture.mempool.store.publish_changes();
         let (prefix, mut count) = (u32::from_le_bytes(transaction.get_id().0.as_chunks().0[0]), 0);
-        fixture.mempool.visit_candidates(&[prefix], |_, item| count += usize::from(item == transaction));
+        fixture
+            .mempool
+            .store
+            .get_index()
+            .visit_candidates(&[prefix], |_, item| count += usize::from(*item == **transaction));
         count
     };
     fixture.insert_new(&pending);
@@ -35,16 +41,16 @@ fn conflicting_gossip_is_stored_for_reconstruction_and_never_selected() {
         assert_eq!(fixture.try_insert(transaction, origin), Err(AdmissionError::NonceConflict));
     }
     assert!(!fixture.mempool.needs_verification(&rival));
-    assert_eq!([&pending, &rival, &local_rival].map(|item| count_visits(&fixture, item)), [1, 1, 0]);
+    assert_eq!([&pending, &rival, &local_rival].map(|item| count_visits(&mut fixture, item)), [1, 1, 0]);
 
     // A flood displaces only the transactions of its own origin.
     let flood: Vec<_> = (0..100).map(|byte| sign_payload(1, 1, &[byte; 4000])).collect();
     flood.iter().for_each(|item| _ = fixture.try_insert(item, 3));
-    assert_eq!(flood.iter().map(|item| count_visits(&fixture, item)).sum::<usize>(), 31);
+    assert_eq!(flood.iter().map(|item| count_visits(&mut fixture, item)).sum::<usize>(), 31);
     assert_eq!(fixture.mempool.get_transaction(&rival.get_id()), Some(&rival));
 
     assert_eq!(fixture.commit_next_block(10), [pending.into_inner()]);
-    assert_eq!([&rival, &flood[99]].map(|item| count_visits(&fixture, item)), [0, 0]);
+    assert_eq!([&rival, &flood[99]].map(|item| count_visits(&mut fixture, item)), [0, 0]);
 }
 
 #[test]
@@ -92,7 +98,7 @@ fn admission_names_each_refusal() {
 
     // A pending rival does not make a block invalid, and the commit removes it.
     let block = build_block(1000, vec![rival.into_inner()]);
-    assert_eq!(fixture.mempool.check_block(&block), Ok(()));
+    assert_eq!(fixture.mempool.create_validator().check_block(&block), Ok(()));
     fixture.mempool.commit_block(&block);
     assert_eq!(fixture.mempool.get_transaction(&transaction.get_id()), None);
     assert_eq!(fixture.try_insert(&transaction, 2), Err(AdmissionError::NonceUsed));
@@ -142,13 +148,14 @@ fn limits_hold_for_any_number_of_origins() {
 #[test]
 fn candidates_match_the_prefix_and_are_capped() {
     let transactions: Vec<_> = (0..300).map(|nonce| sign_payload(nonce % 7, nonce, NORMAL)).collect();
-    let get_prefix = |item: &VerifiedTransaction| u32::from_le_bytes(*item.get_id().0.first_chunk().unwrap());
-    let prefixes: Vec<_> = transactions.iter().map(get_prefix).collect();
+    let get_prefix = |item: &Transaction| u32::from_le_bytes(*item.get_id().0.first_chunk().unwrap());
+    let prefixes: Vec<_> = transactions.iter().map(|item| get_prefix(item)).collect();
     for (prefix_bits, mask) in [(0, 0), (6, 63), (32, u32::MAX)] {
         let mut fixture = Fixture::new(MempoolConfig { prefix_bits, ..Default::default() });
         transactions.iter().for_each(|transaction| fixture.insert_new(transaction));
+        fixture.mempool.store.publish_changes();
         let mut candidates = vec![BTreeSet::new(); prefixes.len()];
-        fixture.mempool.visit_candidates(&prefixes, |position, candidate| {
+        fixture.mempool.store.get_index().visit_candidates(&prefixes, |position, candidate| {
             assert_eq!(get_prefix(candidate) & mask, prefixes[position] & mask);
             assert!(candidates[position].insert(candidate.get_id()));
         });
@@ -168,14 +175,18 @@ fn check_block_enforces_exact_boundaries() {
     let second = sign_with_window(1, 1, NORMAL, 100..900).into_inner();
     for (time_ms, is_valid) in [(99, false), (100, true), (199, true), (200, false)] {
         let expected = if is_valid { Ok(()) } else { Err(BlockValidityError::OutsideWindow(first.get_id())) };
-        assert_eq!(mempool.check_block(&build_block(time_ms, vec![first.clone()])), expected);
+        assert_eq!(
+            mempool.create_validator().check_block(&build_block(time_ms, vec![first.clone()])),
+            expected
+        );
     }
-    let result = mempool.check_block(&build_block(150, vec![first.clone(), second.clone()]));
+    let result =
+        mempool.create_validator().check_block(&build_block(150, vec![first.clone(), second.clone()]));
     assert_eq!(result, Err(BlockValidityError::DuplicateNonce(second.get_id())));
     mempool.commit_block(&build_block(150, vec![first]));
-    let result = mempool.check_block(&build_block(199, vec![second.clone()]));
+    let result = mempool.create_validator().check_block(&build_block(199, vec![second.clone()]));
     assert_eq!(result, Err(BlockValidityError::ReplayedNonce(second.get_id())));
-    assert_eq!(mempool.check_block(&build_block(200, vec![second])), Ok(()));
+    assert_eq!(mempool.create_validator().check_block(&build_block(200, vec![second])), Ok(()));
 }
 
 /// Random arrivals, pipelined proposals, foreign blocks and pauses, against maps that never collect garbage.
@@ -203,7 +214,11 @@ fn random_histories_agree_with_the_reference_model() {
                     && !is_used(&item, build_time(time_ms));
                 foreign = vec![Transaction::clone(&item)];
                 assert_eq!(
-                    fixture.mempool.check_block(&build_block(time_ms, foreign.clone())).is_ok(),
+                    fixture
+                        .mempool
+                        .create_validator()
+                        .check_block(&build_block(time_ms, foreign.clone()))
+                        .is_ok(),
                     is_valid
                 );
                 foreign.retain(|_| is_valid);
@@ -224,9 +239,9 @@ fn random_histories_agree_with_the_reference_model() {
             }
             let is_pipelined = time_ms == fixture.time_ms + 200 && rng.random_ratio(3, 4);
             let block = build_block(time_ms, if is_pipelined { pipelined } else { foreign });
-            assert_eq!(fixture.mempool.check_block(&block), Ok(()), "seed {seed}");
+            assert_eq!(fixture.mempool.create_validator().check_block(&block), Ok(()), "seed {seed}");
             let request = SelectionRequest {
-                ancestors: &[&fixture.mempool.check_descendant(&block, &[]).unwrap()],
+                ancestors: &[&fixture.mempool.create_validator().check_descendant(&block, &[]).unwrap()],
                 ..build_request(time_ms + 200, rng.random_range(0..12))
             };
             pipelined = fixture.mempool.select_transactions(request, build_now(time_ms));
@@ -303,11 +318,15 @@ fn unfinished_commit_is_invisible_except_in_the_counts() {
     assert_eq!(fixture.mempool.get_selectable_count(), 100);
 
     let committed: Vec<_> = transactions[..70].iter().map(|item| Transaction::clone(item)).collect();
-    fixture.mempool.begin_commit(build_block(200, committed.clone()));
+    fixture.mempool.apply_commit(
+        &fixture.mempool.create_validator().commit_block(&build_block(200, committed.clone()), None),
+    );
     fixture.mempool.remove_committed(40);
     assert_eq!(fixture.mempool.get_selectable_count(), 60);
     assert_eq!(fixture.try_insert(&transactions[69], 1), Err(AdmissionError::NonceUsed));
-    assert!(fixture.mempool.check_block(&build_block(400, committed[69..].to_vec())).is_err());
+    assert!(
+        fixture.mempool.create_validator().check_block(&build_block(400, committed[69..].to_vec())).is_err()
+    );
     assert_eq!(get_nonces(&fixture.select_at(400, 100)), Vec::from_iter(70..100));
     assert!(!fixture.mempool.has_unfinished_commit());
 
@@ -320,11 +339,16 @@ fn nonce_of_an_undecided_block_is_used_only_on_its_branch() {
     let (mut fixture, transaction) = (Fixture::new(MempoolConfig::default()), sign_payload(0, 7, NORMAL));
     fixture.insert_new(&transaction);
     let build_spending_block = |time_ms| build_block(time_ms, vec![Transaction::clone(&transaction)]);
-    let grandparent = fixture.mempool.check_descendant(&build_spending_block(200), &[]).unwrap();
-    let parent = fixture.mempool.check_descendant(&build_block(250, Vec::new()), &[&grandparent]).unwrap();
+    let grandparent =
+        fixture.mempool.create_validator().check_descendant(&build_spending_block(200), &[]).unwrap();
+    let parent = fixture
+        .mempool
+        .create_validator()
+        .check_descendant(&build_block(250, Vec::new()), &[&grandparent])
+        .unwrap();
     let ancestors = &[&grandparent, &parent];
     assert_eq!(
-        fixture.mempool.check_descendant(&build_spending_block(300), ancestors).map(drop),
+        fixture.mempool.create_validator().check_descendant(&build_spending_block(300), ancestors).map(drop),
         Err(BlockValidityError::ReplayedNonce(transaction.get_id()))
     );
     let request = SelectionRequest { ancestors, ..build_request(300, 10) };

@@ -127,7 +127,9 @@ impl Simulation {
         let position = BlockPosition { height, time: build_time(*time_ms), ..Default::default() };
         let block = Block::new(position, Default::default(), transactions);
         let ancestors = Vec::from_iter(self.undecided.iter().map(|it| &it.1));
-        let Ok(checked) = mempool.check_descendant(&block, &ancestors) else { return false };
+        let Ok(checked) = mempool.create_validator().check_descendant(&block, &ancestors) else {
+            return false;
+        };
         mempool.record_undecided(&checked);
         mempool.prepare_selection(self.random.random_range(0..16));
         self.undecided.push((block, checked));
@@ -161,7 +163,10 @@ impl Simulation {
         // The state lags behind the commits.
         self.fixture.state_height =
             Height(block.get_height().0 - self.random.random_range(0..2)).max(self.fixture.state_height);
-        self.fixture.pool.mempool.begin_commit(block);
+        self.fixture
+            .pool
+            .mempool
+            .apply_commit(&self.fixture.pool.mempool.create_validator().commit_block(&block, None));
     }
 
     fn run_step(&mut self) {

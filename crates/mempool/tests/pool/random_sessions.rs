@@ -125,7 +125,7 @@ impl Simulation {
         let position = BlockPosition { height, time, ..Default::default() };
         let block = Arc::new(Block::new(position, Default::default(), transactions));
         let ancestors = Vec::from_iter(self.undecided.iter().map(|it| &it.1));
-        let verdict = self.fixture.mempool.check_descendant(&block, &ancestors);
+        let verdict = self.fixture.mempool.create_validator().check_descendant(&block, &ancestors);
         assert_eq!(
             verdict.is_ok(),
             expected,
@@ -177,7 +177,9 @@ impl Simulation {
 
     fn commit_block(&mut self) {
         let (block, pending) = (self.undecided.remove(0).0, self.list_pending());
-        self.fixture.mempool.begin_commit(block.clone());
+        self.fixture
+            .mempool
+            .apply_commit(&self.fixture.mempool.create_validator().commit_block(&block, None));
         while self.fixture.mempool.has_unfinished_commit() {
             self.fixture.mempool.remove_committed(2);
         }

@@ -26,7 +26,7 @@ fn block_can_neither_reorder_nor_repeat_nor_omit_within_a_session() {
         (&[0, 1, 0], Err(BlockValidityError::Superseded(get_id(0)))),
     ] {
         let block = build_block(10, strip_verification(indexes.iter().map(|index| &transactions[*index])));
-        assert_eq!(fixture.mempool.check_block(&block), expected, "indexes {indexes:?}");
+        assert_eq!(fixture.mempool.create_validator().check_block(&block), expected, "indexes {indexes:?}");
     }
 }
 
@@ -36,7 +36,7 @@ fn version_2_is_invalid_under_earlier_rules() {
     let expected = Err(BlockValidityError::UnsupportedVersion(transactions[0].get_id()));
     let metadata = BlockMetadata { rules_version: RulesVersion::V4, ..Default::default() };
     let block = Block::new(build_block(10, Vec::new()).get_header().get_position(), metadata, transactions);
-    assert_eq!(build_fixture().mempool.check_block(&block), expected);
+    assert_eq!(build_fixture().mempool.create_validator().check_block(&block), expected);
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn predecessor_stops_blocking_exactly_120_s_after_its_valid_from() {
     fixture.insert_new(&successor);
     for (time_ms, is_valid) in [(120_999, false), (121_000, true)] {
         let block = build_block(time_ms, strip_verification([&successor]));
-        assert_eq!(fixture.mempool.check_block(&block).is_ok(), is_valid);
+        assert_eq!(fixture.mempool.create_validator().check_block(&block).is_ok(), is_valid);
         assert_eq!(fixture.select_at(time_ms, 9).len(), usize::from(is_valid));
     }
 }
@@ -56,7 +56,7 @@ fn undecided_block_advances_the_floor_of_its_branch_and_evicts_nothing() {
     let (mut fixture, transactions) = (build_fixture(), sign_sequence(0..3));
     transactions.iter().for_each(|item| fixture.insert_new(item));
     let undecided = build_block(10, strip_verification([&sign_at_position(None, 1, SKIP)]));
-    let checked = fixture.mempool.check_descendant(&undecided, &[]).unwrap();
+    let checked = fixture.mempool.create_validator().check_descendant(&undecided, &[]).unwrap();
     fixture.mempool.record_undecided(&checked);
     fixture.mempool.prepare_selection(9);
     let request = SelectionRequest { ancestors: &[&checked], ..build_request(20, 9) };

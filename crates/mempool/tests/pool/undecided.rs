@@ -37,7 +37,10 @@ fn selection_has_exactly_the_pending_transactions_that_its_branch_lacks() {
             let height = mempool.get_committed_height() + 1 + branch.len() as u64;
             let position = BlockPosition { height, time: build_time(100), ..Default::default() };
             let block = Arc::new(Block::new(position, Default::default(), expected));
-            branch.push_back((block.clone(), mempool.check_descendant(&block, &ancestors).unwrap()));
+            branch.push_back((
+                block.clone(),
+                mempool.create_validator().check_descendant(&block, &ancestors).unwrap(),
+            ));
             if rng.random_ratio(3, 4) {
                 mempool.record_undecided(&branch.back().unwrap().1);
             }

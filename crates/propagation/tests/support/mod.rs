@@ -135,7 +135,7 @@ impl Network {
 
     pub fn propose_block(&mut self, proposer: usize, block: &Arc<Block>) -> SignedProposal {
         let node = &mut self.nodes[proposer];
-        let encoded = node.propagator.encode_announcement(block.clone(), &node.mempool);
+        let encoded = node.propagator.encode_announcement(block.clone(), &node.mempool.store.create_reader());
         self.propose_announcement(proposer, block.get_id(), encoded)
     }
 
@@ -179,7 +179,9 @@ impl Network {
     pub fn call_propagator(&mut self, node: usize, call: impl FnOnce(&mut Propagator, &mut Context)) {
         let (now, mut actions) = (self.get_now(), Vec::new());
         let Node { propagator, mempool, .. } = &mut self.nodes[node];
-        call(propagator, &mut Context { now, mempool, reachable: &self.reachable, actions: &mut actions });
+        mempool.store.publish_changes();
+        let store = &mempool.store.create_reader();
+        call(propagator, &mut Context { now, store, reachable: &self.reachable, actions: &mut actions });
         actions.into_iter().for_each(|action| self.perform_action(node, action));
     }
 

@@ -203,12 +203,15 @@ fn replay_set_covers_the_blocks_before_and_after_the_checkpoint() {
     let chain = Chain::new(22, 3);
     let mempool = chain.boot_node(&chain.build_disk(21)).boot_state.mempool;
     let next_block = chain.get_block(22).block;
-    assert_eq!(mempool.check_block(&next_block), Ok(()));
+    assert_eq!(mempool.create_validator().check_block(&next_block), Ok(()));
     for height in [20, 21] {
         let transactions = chain.get_block(height).block.get_transactions().to_vec();
         let replay =
             Block::new(next_block.get_header().get_position(), BlockMetadata::default(), transactions);
-        assert!(matches!(mempool.check_block(&replay), Err(BlockValidityError::ReplayedNonce(_))));
+        assert!(matches!(
+            mempool.create_validator().check_block(&replay),
+            Err(BlockValidityError::ReplayedNonce(_))
+        ));
     }
 }
 
@@ -220,7 +223,10 @@ fn replay_set_covers_the_history_before_the_recent_blocks() {
     let mut position = chain.get_block(21).block.get_header().get_position();
     position.time.0 = transactions[0].get_window().expires_at.0 - 1;
     let replay = Block::new(position, BlockMetadata::default(), transactions);
-    assert!(matches!(mempool.check_block(&replay), Err(BlockValidityError::ReplayedNonce(_))));
+    assert!(matches!(
+        mempool.create_validator().check_block(&replay),
+        Err(BlockValidityError::ReplayedNonce(_))
+    ));
 }
 
 #[test]

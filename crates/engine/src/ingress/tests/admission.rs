@@ -75,7 +75,7 @@ fn full_queue_refuses_only_the_flooding_account() {
     let (flood, payments) = (forge_transactions(&transactions[0], 4..1004), sign_payloads(1, 0..1, b""));
     for call_index in 0..200 {
         fixture.submit_transactions(if call_index == 100 { &payments } else { &flood });
-        assert!(fixture.ingress.calls.get_undecided_count() < 40_000);
+        assert!(fixture.ingress.admission.calls.get_undecided_count() < 40_000);
     }
     fixture.commit_block(&transactions);
     assert_eq!(fixture.list_pending(&payments), payments);
@@ -193,7 +193,7 @@ fn run_origins(own_count: u64, other_counts: [u64; 9]) -> (usize, u64) {
     for tick_index in 0..40 {
         for (origin, count) in (1..).zip(other_counts) {
             let now = fixture.context.now.monotonic;
-            fixture.ingress.credit.record_demand(ValidatorIndex(origin), count * WORK, 1, now);
+            fixture.ingress.admission.credit.record_demand(ValidatorIndex(origin), count * WORK, 1, now);
         }
         fixture.commit_block(&blocks[tick_index]);
         let transactions = sign_payloads(tick_index as u64, 0..own_count, b"");
@@ -385,7 +385,10 @@ fn saturation_lasts_while_undecided_blocks_fill_the_window() {
     (0..2).for_each(|_| fixture.commit_block(&[]));
     let position = BlockPosition { height: Height(3), ..Default::default() };
     let block = Block::new(position, BlockMetadata::default(), gossip);
-    fixture.ingress.mempool.record_undecided(&fixture.ingress.mempool.check_descendant(&block, &[]).unwrap());
+    fixture
+        .ingress
+        .mempool
+        .record_undecided(&fixture.ingress.mempool.create_validator().check_descendant(&block, &[]).unwrap());
     fixture.advance_time(Duration::from_secs(1));
     let transactions = sign_payloads(0, 0..100, b"");
     fixture.submit_transactions(&transactions);
@@ -403,7 +406,10 @@ fn transactions_of_an_undecided_block_still_fill_the_window() {
     fixture.run_jobs();
     let position = BlockPosition { height: Height(1), ..Default::default() };
     let block = Block::new(position, BlockMetadata::default(), gossip);
-    fixture.ingress.mempool.record_undecided(&fixture.ingress.mempool.check_descendant(&block, &[]).unwrap());
+    fixture
+        .ingress
+        .mempool
+        .record_undecided(&fixture.ingress.mempool.create_validator().check_descendant(&block, &[]).unwrap());
     fixture.run_jobs();
     assert_eq!(fixture.ingress.mempool.get_selectable_count(), 0);
     let transactions = sign_payloads(0, 0..100, b"");

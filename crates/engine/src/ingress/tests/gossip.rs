@@ -9,7 +9,11 @@ fn list_quarantined(fixture: &Fixture) -> Vec<u16> {
 }
 
 fn count_held(fixture: &Fixture, transactions: &[Transaction]) -> usize {
-    transactions.iter().filter_map(|item| fixture.ingress.mempool.get_unverified(&item.get_id())).count()
+    let index = fixture.ingress.mempool.store.get_index();
+    transactions
+        .iter()
+        .filter(|item| matches!(index.find_transaction(&item.get_id()), Some((_, false))))
+        .count()
 }
 
 #[test]
@@ -205,12 +209,13 @@ fn backlog_of_a_removed_origin_does_not_pass_to_the_validator_that_gets_its_inde
     fixture.advance_time(TICK_INTERVAL);
     flood.chunks(10).for_each(|chunk| fixture.deliver_transactions(1, chunk));
     fixture.run_jobs();
-    let mut history = fixture.context.get_history().clone();
+    let mut history = fixture.engine_context.get_history().clone();
     let (committee, removed_key) = (history.get_latest(), derive_validator_key(0, ValidatorIndex(1)));
     let change = ValidatorChange::new(committee, vec![removed_key.get_public_key()], Vec::new());
     history.add_block(&testing::certify_empty_block(0, committee, Height(1), Some(change))).unwrap();
-    fixture.context.enter_epoch(history);
-    fixture.context.drain_actions();
+    fixture.engine_context.enter_epoch(history);
+    fixture.context.enter_epoch(EpochSettings::new(&fixture.engine_context));
+    fixture.context.view = fixture.engine_context.build_view(false);
     fixture.ingress.enter_epoch(&fixture.context);
 
     let honest = sign_payloads(1, 0..50, b"");

@@ -19,10 +19,10 @@ use jonquil_submission::ClientId;
 use jonquil_types::testing::{build_genesis, derive_validator_key, sign_transaction};
 use jonquil_types::*;
 
-use super::{Conditions, Ingress};
+use super::{Conditions, EpochSettings, Ingress, IngressContext, IngressReport, Report};
 use crate::context::Context;
 use crate::engine::TICK_INTERVAL;
-use crate::{Action, EngineConfig, Message, PeerTable, Refusal, Submitter, TransactionSource};
+use crate::{Action, EngineConfig, Event, Message, PeerTable, Refusal, Submitter, TransactionSource};
 
 const VALIDATOR_COUNT: u16 = 10;
 /// The work of each transaction with a short payload.
@@ -49,7 +49,9 @@ fn forge_transactions(template: &Transaction, nonces: Range<u64>) -> Vec<Transac
 /// Validator 0 by default.
 struct Fixture {
     ingress: Ingress,
-    context: Context,
+    context: IngressContext,
+    /// It takes the reports of misbehavior.
+    engine_context: Context,
     conditions: Conditions,
     /// The balance of every payer.
     balance: u128,
@@ -71,7 +73,8 @@ impl Fixture {
         let key = derive_validator_key(0, ValidatorIndex(index));
         let history = Arc::new(ValidatorHistory::from_genesis(&genesis));
         let table = PeerTable::new(history, key.get_public_key(), Height(0));
-        let context = Context::new(EngineConfig::default(), &genesis, table, 0, Now::default());
+        let engine_context = Context::new(EngineConfig::default(), &genesis, table, 0, Now::default());
+        let context = IngressContext::new(&engine_context);
         let classify =
             |payload: &[u8]| if payload == CANCEL_PAYLOAD { Priority::High } else { Priority::Normal };
         let mut ingress = Ingress::new(
@@ -81,7 +84,7 @@ impl Fixture {
             &context,
         );
         // Time stands still between the calls of most tests.
-        ingress.signature_jobs.small_job_interval = Duration::ZERO;
+        ingress.admission.signature_jobs.small_job_interval = Duration::ZERO;
         let conditions = Conditions {
             height: Height(0),
             refusal: None,
@@ -94,6 +97,7 @@ impl Fixture {
         Self {
             ingress,
             context,
+            engine_context,
             conditions,
             balance: u64::MAX.into(),
             answers: BTreeMap::new(),
@@ -184,6 +188,14 @@ impl Fixture {
             }
             Action::Admitted { token, results, .. } => assert_eq!(answers.insert(token, results), None),
             Action::Send { message: Message::Gossip(message), .. } => self.sent_gossip.push(message),
+            Action::Forward(event) => {
+                let Event::IngressReport(IngressReport(Report::Misbehavior { origin, misbehavior })) = *event
+                else {
+                    panic!("unexpected event {event:?}")
+                };
+                self.engine_context.quarantine_peer(origin, misbehavior);
+                context.view.quarantined_peers = self.engine_context.build_view(false).quarantined_peers;
+            }
             action => panic!("unexpected action {action:?}"),
         }
     }
@@ -205,7 +217,9 @@ impl Fixture {
             ..Default::default()
         };
         let block = Block::new(position, BlockMetadata::default(), transactions.to_vec());
-        self.ingress.mempool.begin_commit(Arc::new(block));
+        self.ingress
+            .mempool
+            .apply_commit(&self.ingress.mempool.create_validator().commit_block(&block, None));
     }
 
     fn run_due_timeouts(&mut self) {

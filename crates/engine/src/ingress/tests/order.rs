@@ -7,8 +7,7 @@ const ORIGIN: ValidatorIndex = ValidatorIndex(1);
 impl Fixture {
     /// Returns the batches that the next gossip tick publishes.
     pub(super) fn publish_batches(&mut self) -> Vec<Arc<Batch>> {
-        let now = self.context.now.monotonic;
-        (0..VALIDATOR_COUNT).for_each(|it| self.context.peers.set_connected(ValidatorIndex(it), true, now));
+        self.context.view.reachable.fill(true);
         self.advance_time(TICK_INTERVAL);
         let messages = self.sent_gossip.drain(..).filter(|it| matches!(it, GossipMessage::Publish(_)));
         messages.flat_map(|message| message.get_batches().to_vec()).collect()
@@ -42,7 +41,8 @@ fn gossip_behind_a_dropped_batch_serves_only_reconstruction_until_that_arrives_o
         receiver.receive_batches(&origin.publish_transactions(&transactions[1..2]));
         receiver.advance_time(Duration::from_secs(3));
         assert_eq!(receiver.list_pending(&transactions), []);
-        assert!(receiver.ingress.mempool.get_unverified(&transactions[1].get_id()).is_some());
+        let index = receiver.ingress.mempool.store.get_index();
+        assert_eq!(index.find_transaction(&transactions[1].get_id()), Some((&transactions[1], false)));
         origin.commit_block(&transactions[..is_committed.into()]);
         receiver.receive_batches(&origin.publish_transactions(&transactions[2..]));
         if !is_committed {
@@ -69,7 +69,7 @@ fn flood_behind_a_gap_holds_bounded_memory_and_leaves_room_for_the_missing_batch
     receiver.receive_batches(&origin.publish_transactions(&transactions));
     assert_eq!(receiver.list_pending(&transactions), transactions);
     receiver.advance_time(Duration::from_secs(4));
-    assert_eq!((sum_held_bytes(), receiver.ingress.mempool.get_unverified_count()), (0, 0));
+    assert_eq!((sum_held_bytes(), receiver.ingress.mempool.store.get_index().get_unverified_count()), (0, 0));
 }
 
 #[test]
@@ -119,12 +119,12 @@ fn commit_checks_a_bounded_number_of_resends_and_no_committed_one_is_published()
     transactions[..3000].chunks(500).for_each(|chunk| fixture.deliver_transactions(ORIGIN.0, chunk));
     fixture.run_jobs();
     fixture.submit_transactions(&transactions[..3000]);
-    assert_eq!(fixture.ingress.resends.get_count(), 3000);
+    assert_eq!(fixture.ingress.admission.resends.get_count(), 3000);
     fixture.commit_block(&transactions[..2999]);
-    assert!((1976..=1977).contains(&fixture.ingress.resends.get_count()));
+    assert!((1976..=1977).contains(&fixture.ingress.admission.resends.get_count()));
     assert_eq!(list_transactions(&fixture.publish_transactions(&transactions[3000..])), transactions[2999..]);
     (0..2).for_each(|_| fixture.commit_block(&[]));
-    assert_eq!(fixture.ingress.resends.get_count(), 1);
+    assert_eq!(fixture.ingress.admission.resends.get_count(), 1);
 }
 
 #[test]

@@ -110,7 +110,7 @@ fn other_bytes_with_the_position_and_expiry_of_a_predecessor_let_nothing_earlier
     assert_eq!(fixture.select_transactions(), transactions[2..]);
     let position = BlockPosition { time: fixture.context.now.wall, ..Default::default() };
     let late_block = Block::new(position, Default::default(), transactions[..1].to_vec());
-    assert!(fixture.ingress.mempool.check_block(&late_block).is_err());
+    assert!(fixture.ingress.mempool.create_validator().check_block(&late_block).is_err());
 }
 
 #[test]
@@ -177,7 +177,7 @@ fn skips_that_replace_each_other_gossip_no_more_than_their_credit() {
                 .submit_transactions(&[sign_at_position(Some(after), 1000, SKIP_PAYLOAD), successor.clone()]);
         }
         let gossiped = list_transactions(&fixture.publish_batches());
-        let compute_work = |transaction| fixture.ingress.mempool.compute_work(transaction);
+        let compute_work = |transaction| fixture.ingress.mempool.rules.compute_work(transaction);
         let gossiped_work: u64 = gossiped.iter().map(compute_work).sum();
         // The last pair may overdraw the credit.
         let expected = WINDOW_COUNT * WORK..(WINDOW_COUNT + 1) * WORK + compute_work(&successor);
@@ -256,7 +256,7 @@ fn unpaid_cancels_are_admitted_with_their_successor_also_if_credit_separates_the
         assert_eq!(list_transactions(&fixture.publish_batches()), call);
         assert_eq!(fixture.select_transactions(), call);
         fixture.commit_block(&call);
-        assert_eq!(fixture.ingress.credit.get_holdings().get_total_work(), 0);
+        assert_eq!(fixture.ingress.admission.credit.get_holdings().get_total_work(), 0);
     }
 }
 

@@ -1,12 +1,12 @@
 //! The signature jobs of submissions, which these tests finish in an order of their choice.
 
-use super::super::signature_jobs::SignatureJobs;
+use super::super::admission::signature_jobs::SignatureJobs;
 use super::*;
 
 impl Fixture {
     fn with_threads(thread_count: usize) -> Self {
         let mut fixture = Self::new(1_000_000);
-        fixture.ingress.signature_jobs = SignatureJobs::new(thread_count);
+        fixture.ingress.admission.signature_jobs = SignatureJobs::new(thread_count);
         fixture
     }
 
@@ -80,5 +80,5 @@ fn source_of_a_forged_signature_delays_no_other_client_and_keeps_its_own_order()
     fixture.finish_job(slow_jobs.remove(0));
     assert_eq!(fixture.list_pending(&own), own);
     fixture.advance_time(Duration::from_secs(5));
-    assert!(!fixture.ingress.signature_jobs.is_isolated(forger));
+    assert!(!fixture.ingress.admission.signature_jobs.is_isolated(forger));
 }

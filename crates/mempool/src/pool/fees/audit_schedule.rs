@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::quality::FixedState;
 use jonquil_types::{MonotonicTime, ValidatorIndex};
 
-use crate::pool::containers::{Arena, Slot};
+use crate::containers::{Arena, Slot};
 use crate::pool::entry::Entry;
 
 /// Each transaction that stays pending for this long is audited. A node has by then seen a certificate for the

@@ -4,25 +4,21 @@
 //! reports back in the same order. A chain without a fee needs no job.
 
 mod audit_schedule;
-mod draft;
 mod height_times;
 mod reservations;
 
 use std::iter;
 use std::sync::Arc;
 
-use jonquil_types::{
-    Block, BlockId, Funding, Height, MonotonicTime, Now, TransactionId, VerifiedTransaction,
-};
+use jonquil_types::{Block, Funding, Height, MonotonicTime, Now, TransactionId, VerifiedTransaction};
 
 use self::audit_schedule::{AUDIT_AGE, AuditSchedule, EntryId};
-pub use self::draft::ProposalDraft;
 use self::height_times::HeightTimes;
 pub(super) use self::reservations::Reservation;
 use self::reservations::Reservations;
 use super::Mempool;
-use super::containers::Slot;
 use super::entry::{Entry, Location};
+use crate::containers::Slot;
 
 /// Limit on the unpaid predecessors that the review of one resend visits.
 const MAX_VISITED_COUNT: usize = 32;
@@ -51,9 +47,8 @@ pub enum FeeReport {
     /// The input for [`Mempool::finish_audit`].
     Audit(FundingList),
     Preparation,
-    /// The input for [`ProposalDraft::finish_check`] and [`Mempool::remove_unpaid`].
+    /// `block` is the draft without `unpaid_ids`, which are the input for [`Mempool::remove_unpaid`].
     Proposal {
-        draft_id: BlockId,
         block: Arc<Block>,
         unpaid_ids: Vec<TransactionId>,
     },

@@ -5,8 +5,8 @@ use std::num::NonZeroU64;
 
 use jonquil_types::{Address, Funding, Height};
 
-use crate::pool::PREFETCH_COUNT;
-use crate::pool::containers::{SumKey, SumTable};
+use crate::PREFETCH_COUNT;
+use crate::containers::{SumKey, SumTable};
 
 /// An amount of one payer's balance, or the claim on one removal.
 #[derive(Clone, Copy)]

@@ -210,7 +210,10 @@ impl Validator {
             }
             Action::RecordTimeline(timeline) => self.observation.record_timelines(vec![timeline]),
             // No node restores a snapshot, so none lacks a block.
-            Action::Backfill(_) | Action::StoreEvidence(_) | Action::ReportReadQuorum { .. } => {}
+            Action::Forward(_)
+            | Action::Backfill(_)
+            | Action::StoreEvidence(_)
+            | Action::ReportReadQuorum { .. } => {}
             Action::Halt(reason) if self.is_honest => self.failure = Some(reason.into()),
             Action::Halt(_) => self.frozen_at = self.now,
         }

@@ -110,10 +110,7 @@ impl Validator {
             FeeJob::Preparation(ancestors) => (count_unsummed(&ancestors), FeeReport::Preparation),
             FeeJob::Proposal { ancestors, draft, .. } => {
                 let count = count_unsummed(&ancestors) + draft.get_transactions().len();
-                (
-                    count,
-                    FeeReport::Proposal { draft_id: draft.get_id(), block: draft, unpaid_ids: Vec::new() },
-                )
+                (count, FeeReport::Proposal { block: draft, unpaid_ids: Vec::new() })
             }
         };
         let event = Event::FeesChecked(report);

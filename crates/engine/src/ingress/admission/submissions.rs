@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use foldhash::HashSet;
-use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted, PREFETCH_COUNT};
+use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted, Mempool, PREFETCH_COUNT};
 use jonquil_types::{Funding, MonotonicTime, Transaction, VerifiedTransaction};
 
+use super::Admission;
 use super::holdings::{Allowance, CreditKind};
 use super::signature_jobs::{JobDraft, Verdict};
 use super::ticket::{Submission, Ticket};
-use super::{Conditions, Ingress};
 use crate::block_budget::TYPICAL_WORK;
-use crate::context::Context;
+use crate::ingress::IngressContext;
+use crate::ingress::{Conditions, get_origin, get_window_duration, needs_ordering};
 use crate::{Action, Refusal, Submitter};
 
 /// The longest wait for a signature job, from the arrival of the call at the RPC server. It covers a failed round.
@@ -27,14 +28,15 @@ const MAX_REMOVING_SIGNER_WORK: u64 = 240 * TYPICAL_WORK;
 /// No job starts while so many transactions are in signature and fee jobs. A backlog thus stays in the fair queue.
 const MAX_CHECKED_COUNT: usize = 16_384;
 
-impl Ingress {
+impl Admission {
     pub(crate) fn handle_submission(
         &mut self,
         token: u64,
         Submitter { client, forwarded_clients, wait_time }: Submitter,
         transactions: Vec<Transaction>,
+        mempool: &mut Mempool,
         conditions: &Conditions,
-        context: &mut Context,
+        context: &mut IngressContext,
     ) {
         if conditions.refusal.is_some() || transactions.is_empty() {
             let results = vec![Err(conditions.refusal.unwrap_or(Refusal::Overloaded)); transactions.len()];
@@ -46,30 +48,29 @@ impl Ingress {
         let (mut items, mut skip, mut follows_dependent) = (transactions.into_iter(), None, false);
         for index in 0.. {
             if index % PREFETCH_COUNT == 0 {
-                self.mempool.prefetch_lookups(items.as_slice());
+                mempool.prefetch_lookups(items.as_slice());
             }
             let Some(transaction) = items.next() else { break };
 
             let ticket = Ticket {
                 call_number,
                 index,
-                charge: self.mempool.compute_charge(&transaction),
+                charge: mempool.rules.compute_charge(&transaction),
                 client: forwarded_clients.get(index).copied().unwrap_or(client),
                 credit_kind: CreditKind::default(),
                 follows_dependent: std::mem::take(&mut follows_dependent),
             };
-            let known_result = self.mempool.find_known_result(&transaction).filter(|result| {
-                !(result.is_ok() && self.mempool.review_resent_fee(&transaction.get_id())) && skip.is_none()
+            let known_result = mempool.find_known_result(&transaction).filter(|result| {
+                !(result.is_ok() && mempool.review_resent_fee(&transaction.get_id())) && skip.is_none()
             });
             // A resend adds no work for the other validators, and must learn its status even in an overload.
             if let Some(result) = known_result.filter(|result| result.is_err() || !ticket.follows_dependent) {
-                self.mempool.accept_resend(&transaction);
-                self.record_resend(&transaction, context);
+                mempool.accept_resend(&transaction);
+                self.record_resend(&transaction, mempool, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else if transaction.is_skip() {
                 let has_successor = items.as_slice().first().is_some_and(|next| {
-                    transaction.is_skip_for(next)
-                        && !matches!(self.mempool.find_known_result(next), Some(Err(_)))
+                    transaction.is_skip_for(next) && !matches!(mempool.find_known_result(next), Some(Err(_)))
                 });
                 if has_successor {
                     skip = Some(Box::new((ticket, transaction)));
@@ -81,16 +82,17 @@ impl Ingress {
                     );
                 }
             } else {
-                follows_dependent = self.mempool.can_be_dependent(&transaction)
+                follows_dependent = mempool.can_be_dependent(&transaction)
                     && items.as_slice().first().is_some_and(|next| transaction.is_predecessor_of(next))
-                    && (known_result.is_none() || self.mempool.is_dependent(&transaction.get_id()));
+                    && (known_result.is_none() || mempool.is_dependent(&transaction.get_id()));
                 self.queue_submission(
                     Submission { ticket, transaction, skip: skip.take(), arrived_at },
+                    mempool,
                     context,
                 );
             }
         }
-        self.start_signature_jobs(conditions, context);
+        self.start_signature_jobs(mempool, conditions, context);
         // Only a commit returns credit. With slower blocks most waits would time out, and only delay the refusal.
         let can_wait = context.block_interval <= QUEUE_TIMEOUT
             || self.awaits_verifier
@@ -98,17 +100,13 @@ impl Ingress {
         self.evict_excess(if can_wait { MAX_QUEUED_WORK } else { 0 }, 0, context);
     }
 
-    fn queue_submission(&mut self, submission: Submission, context: &mut Context) {
+    fn queue_submission(&mut self, submission: Submission, mempool: &Mempool, context: &mut IngressContext) {
         let Submission { ticket: Ticket { client, .. }, ref transaction, ref skip, .. } = submission;
-        if self.refused_sessions.check_gap(
-            client,
-            skip.as_ref().map_or(transaction, |it| &it.1),
-            &self.mempool,
-        ) {
+        if self.refused_sessions.check_gap(client, skip.as_ref().map_or(transaction, |it| &it.1), mempool) {
             return self.refuse_submission(submission, AdmissionError::PredecessorMissing.into(), context);
         }
         let (signer, work) = (transaction.get_signer(), submission.get_work());
-        if self.mempool.is_removal(transaction) {
+        if mempool.rules.is_removal(transaction) {
             let max_work =
                 MAX_REMOVING_SIGNER_WORK.saturating_sub(self.credit.get_holdings().get_signer_work(signer));
             self.queue.push_urgent_item(client, signer, submission, work, max_work);
@@ -120,7 +118,7 @@ impl Ingress {
         }
     }
 
-    fn refuse_submission(&mut self, submission: Submission, refusal: Refusal, context: &mut Context) {
+    fn refuse_submission(&mut self, submission: Submission, refusal: Refusal, context: &mut IngressContext) {
         self.refused_sessions.record_refusal(submission.ticket.client, &submission.transaction);
         for (ticket, _) in submission.into_items() {
             self.calls.record_result(ticket, Err(refusal), context);
@@ -128,7 +126,7 @@ impl Ingress {
     }
 
     /// A removal with priority is evicted only while the queue also exceeds `max_removal_work`.
-    fn evict_excess(&mut self, max_work: u64, max_removal_work: u64, context: &mut Context) {
+    fn evict_excess(&mut self, max_work: u64, max_removal_work: u64, context: &mut IngressContext) {
         while self.queue.get_weight() > max_work
             && (self.queue.get_weight() > max_removal_work || !self.queue.is_next_eviction_urgent())
             && let Some(submission) = self.queue.evict_excess(max_work)
@@ -142,15 +140,20 @@ impl Ingress {
     }
 
     /// Returns when the submissions that are too few for a full job get one.
-    pub(super) fn get_job_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+    pub(crate) fn get_job_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         (self.awaits_verifier && self.has_check_capacity())
             .then(|| self.signature_jobs.get_small_job_time(now))?
     }
 
-    pub(super) fn start_signature_jobs(&mut self, conditions: &Conditions, context: &mut Context) {
+    pub(crate) fn start_signature_jobs(
+        &mut self,
+        mempool: &Mempool,
+        conditions: &Conditions,
+        context: &mut IngressContext,
+    ) {
         self.awaits_verifier = false;
         if self.queue.peek_item().is_some() || !self.grown_flows.is_empty() {
-            self.grant_credit(false, conditions, context);
+            self.grant_credit(false, mempool, conditions, context);
         }
     }
 
@@ -159,18 +162,15 @@ impl Ingress {
     fn grant_credit(
         &mut self,
         mut has_committed: bool,
+        mempool: &Mempool,
         conditions: &Conditions,
-        context: &mut Context,
+        context: &mut IngressContext,
     ) -> Allowance {
         let now = context.now.monotonic;
         loop {
             // Each job changes the mix of transactions, on which the window depends.
-            let mut allowance = self.credit.compute_allowance(
-                std::mem::take(&mut has_committed),
-                &self.mempool,
-                conditions,
-                now,
-            );
+            let mut allowance =
+                self.credit.compute_allowance(std::mem::take(&mut has_committed), mempool, conditions, now);
             if !self.has_check_capacity() {
                 self.awaits_verifier = true;
                 return allowance;
@@ -239,20 +239,22 @@ impl Ingress {
     }
 
     /// Runs after each commit, and on each tick while none comes.
-    pub(super) fn serve_queue(
+    pub(crate) fn serve_queue(
         &mut self,
         has_committed: bool,
+        mempool: &Mempool,
         conditions: &Conditions,
-        context: &mut Context,
+        context: &mut IngressContext,
     ) {
         let now = context.now.monotonic;
         if has_committed {
-            self.credit.refund_finished(&self.mempool, now);
+            self.resends.remove_finished(mempool);
+            self.credit.refund_finished(mempool, now);
         }
         self.signature_jobs.end_isolations(now);
         self.post_dated_shares.release_matured(context.now.wall);
         self.queue.resume_clients();
-        let allowance = self.grant_credit(has_committed, conditions, context);
+        let allowance = self.grant_credit(has_committed, mempool, conditions, context);
         // The later submissions of a signer would overtake the overdue one, which may be resent to another node.
         let overdue = self
             .queue
@@ -277,8 +279,9 @@ impl Ingress {
         &mut self,
         job_number: u64,
         verdicts: Vec<Verdict>,
+        mempool: &mut Mempool,
         conditions: &Conditions,
-        context: &mut Context,
+        context: &mut IngressContext,
     ) {
         let mut transactions = Vec::with_capacity(verdicts.len());
         verdicts.iter().flatten().for_each(|transaction| transaction.prefetch_envelope());
@@ -290,7 +293,7 @@ impl Ingress {
         while let Some(items) = self.signature_jobs.take_finished() {
             for (ticket, verdict) in items {
                 match verdict {
-                    Ok(transaction) if !self.has_post_dated_share(ticket, &transaction, context) => {
+                    Ok(transaction) if !self.has_post_dated_share(ticket, &transaction, mempool, context) => {
                         self.finish_unpublished(ticket, Err(AdmissionError::MempoolFull.into()), context)
                     }
                     Ok(transaction) => {
@@ -301,17 +304,23 @@ impl Ingress {
                 }
             }
         }
-        if self.mempool.has_fee() && !transactions.is_empty() {
+        if mempool.has_fee() && !transactions.is_empty() {
             context.push_action(Action::CheckFees(FeeJob::Submission(transactions)));
-            self.start_signature_jobs(conditions, context);
+            self.start_signature_jobs(mempool, conditions, context);
         } else {
-            self.insert_submissions(transactions, None, conditions, context);
+            self.insert_submissions(transactions, None, mempool, conditions, context);
         }
     }
 
-    fn has_post_dated_share(&self, ticket: Ticket, transaction: &Transaction, context: &Context) -> bool {
-        self.mempool.get_post_dated_weight(transaction, context.now).is_none() || {
-            let (used_weight, free_weight) = self.mempool.get_local_post_dated_space();
+    fn has_post_dated_share(
+        &self,
+        ticket: Ticket,
+        transaction: &Transaction,
+        mempool: &Mempool,
+        context: &IngressContext,
+    ) -> bool {
+        mempool.get_post_dated_weight(transaction, context.now).is_none() || {
+            let (used_weight, free_weight) = mempool.get_local_post_dated_space();
             self.post_dated_shares.has_share(ticket.client, used_weight, free_weight)
         }
     }
@@ -321,8 +330,9 @@ impl Ingress {
         &mut self,
         mut transactions: Vec<VerifiedTransaction>,
         mut funding: Option<FundingList>,
+        mempool: &mut Mempool,
         conditions: &Conditions,
-        context: &mut Context,
+        context: &mut IngressContext,
     ) {
         self.calls.set_height(conditions.height);
         let mut tickets: Vec<_> = self.verified.drain(..transactions.len()).collect();
@@ -338,8 +348,8 @@ impl Ingress {
         }
         transactions.iter().for_each(|transaction| transaction.prefetch_id());
 
-        let (origin, now) = (super::get_origin(context.get_own_index(), context), context.now);
-        let results = self.mempool.insert_submissions(transactions.clone(), funding.as_ref(), origin, now);
+        let (origin, now) = (get_origin(context.get_own_index(), context), context.now);
+        let results = mempool.insert_submissions(transactions.clone(), funding.as_ref(), origin, now);
         // The sessions whose last published transaction is a dependent.
         let mut open_sessions = HashSet::default();
         for ((ticket, transaction), result) in tickets.into_iter().zip(transactions).zip(results) {
@@ -347,22 +357,20 @@ impl Ingress {
             // The other pools may have dropped a pending successor while it was blocked. Each copy takes credit.
             let is_copied = !open_sessions.is_empty() && open_sessions.remove(&key) && result.is_ok();
             if result == Ok(Inserted::New) || is_copied {
-                if self.mempool.can_be_dependent(&transaction)
-                    && self.mempool.is_dependent(&transaction.get_id())
-                {
+                if mempool.can_be_dependent(&transaction) && mempool.is_dependent(&transaction.get_id()) {
                     open_sessions.insert(key);
                 }
-                self.publish_transaction(transaction.into_inner(), ticket, context);
+                self.queue_publication(transaction.into_inner(), ticket, mempool, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else {
-                self.record_resend(&transaction, context);
-                if self.mempool.awaits_successor(&transaction, result) {
+                self.record_resend(&transaction, mempool, context);
+                if mempool.awaits_successor(&transaction, result) {
                     self.calls.store_dependent(ticket, transaction);
                 }
                 self.finish_unpublished(ticket, result.map_err(Refusal::Refused), context);
             }
         }
-        self.start_signature_jobs(conditions, context);
+        self.start_signature_jobs(mempool, conditions, context);
     }
 
     /// Inserts before each submission the dependents of its call that an earlier job has decided without it.
@@ -391,11 +399,11 @@ impl Ingress {
         (*tickets, *transactions, *funding) = items.into_iter().collect();
     }
 
-    fn record_resend(&mut self, transaction: &Transaction, context: &Context) {
-        if self.mempool.poll_republication(&transaction.get_id(), context.now.monotonic) {
-            self.gossip.publish_transaction(transaction.clone(), context.now);
-        } else if super::needs_ordering(transaction, &self.mempool, context) {
-            self.resends.record_resend(transaction, &self.mempool);
+    fn record_resend(&mut self, transaction: &Transaction, mempool: &mut Mempool, context: &IngressContext) {
+        if mempool.poll_republication(&transaction.get_id(), context.now.monotonic) {
+            self.unpublished.push(transaction.clone());
+        } else if needs_ordering(transaction, mempool, context) {
+            self.resends.record_resend(transaction, mempool);
         }
     }
 
@@ -403,31 +411,32 @@ impl Ingress {
         &mut self,
         ticket: Ticket,
         result: Result<Inserted, Refusal>,
-        context: &mut Context,
+        context: &mut IngressContext,
     ) {
         self.credit.refund_work(ticket);
         self.queue.resume_clients();
         self.calls.record_result(ticket, result, context);
     }
 
-    fn publish_transaction(&mut self, transaction: Transaction, ticket: Ticket, context: &Context) {
+    fn queue_publication(
+        &mut self,
+        transaction: Transaction,
+        ticket: Ticket,
+        mempool: &Mempool,
+        context: &IngressContext,
+    ) {
         // The first condition only saves the lookup.
         let is_post_dated = (transaction.get_window().valid_from > context.now.wall || transaction.is_skip())
-            && self.mempool.is_post_dated(&transaction.get_id());
-        let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
-        self.credit.record_publication(
-            &transaction,
-            ticket,
-            &self.mempool,
-            release_at,
-            context.now.monotonic,
-        );
-        if let Some(weight) = self.mempool.get_post_dated_weight(&transaction, context.now) {
+            && mempool.is_post_dated(&transaction.get_id());
+        let release_at =
+            is_post_dated.then(|| context.now.monotonic + get_window_duration(context.block_interval));
+        self.credit.record_publication(&transaction, ticket, mempool, release_at, context.now.monotonic);
+        if let Some(weight) = mempool.get_post_dated_weight(&transaction, context.now) {
             self.post_dated_shares.add_bytes(ticket.client, weight, transaction.get_window().valid_from);
         }
-        for resend in self.resends.take_unpublished(transaction.get_signer(), &self.mempool) {
-            self.gossip.publish_transaction(resend, context.now);
+        for resend in self.resends.take_unpublished(transaction.get_signer(), mempool) {
+            self.unpublished.push(resend);
         }
-        self.gossip.publish_transaction(transaction, context.now);
+        self.unpublished.push(transaction);
     }
 }

@@ -56,7 +56,7 @@ struct ClientWork {
     signer_specific: u64,
 }
 
-pub(super) struct Holdings {
+pub(crate) struct Holdings {
     /// Indexed by `CreditKind`.
     kind_works: [u64; 3],
     /// No total is 0.
@@ -86,7 +86,7 @@ impl Holdings {
         }
     }
 
-    pub(super) fn get_total_work(&self) -> u64 {
+    pub(crate) fn get_total_work(&self) -> u64 {
         self.kind_works.iter().sum()
     }
 

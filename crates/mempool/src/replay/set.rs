@@ -4,15 +4,16 @@
 //! Every lookup compares the stored expiry with the time in question, so its result does not depend
 //! on whether an expired record has been collected.
 
+use std::borrow::Borrow;
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::probing::{Cell, Table};
-use jonquil_types::{NonceKey, SessionStatus, Timestamp, Transaction};
+use jonquil_types::{Height, NonceKey, SessionStatus, Timestamp, Transaction};
 
-use super::PREFETCH_COUNT;
-use super::containers::{SHARD_COUNT, get_shard_index};
+use crate::PREFETCH_COUNT;
+use crate::containers::{SHARD_COUNT, get_shard_index};
 
 /// Room for the next insertion, whatever the number of records.
 const SPARE_CELL_COUNT: usize = 8;
@@ -42,6 +43,8 @@ pub struct ReplaySet {
     shards: Vec<Shard>,
     hasher: FixedState,
     committed_time: Timestamp,
+    /// The last block that `Mempool` has applied.
+    pub(crate) applied_height: Height,
     next_shard_index: usize,
 }
 
@@ -84,7 +87,7 @@ impl Shard {
 }
 
 /// Returns the floor that a session's record with `expiry` stands for, or `None` if it would be negative.
-pub(super) fn convert_expiry_to_floor(expiry: Timestamp) -> Option<Timestamp> {
+pub fn convert_expiry_to_floor(expiry: Timestamp) -> Option<Timestamp> {
     expiry.0.checked_sub(MAX_VALIDITY_WINDOW.as_micros() as u64).map(Timestamp)
 }
 
@@ -94,6 +97,7 @@ impl ReplaySet {
             shards: vec![Shard { records: Table::new(0), base_time: Timestamp(0) }; SHARD_COUNT],
             hasher: FixedState::with_seed(seed),
             committed_time: Timestamp(0),
+            applied_height: Height(0),
             next_shard_index: 0,
         }
     }
@@ -113,6 +117,11 @@ impl ReplaySet {
     pub fn prefetch_nonce(&self, key: NonceKey) {
         let (shard_index, key) = self.locate_key(key);
         self.shards[shard_index].records.prefetch_cells(key.hash);
+    }
+
+    pub(crate) fn prefetch_transactions(&self, transactions: &[impl Borrow<Transaction>]) {
+        transactions.iter().for_each(|item| item.borrow().prefetch_envelope());
+        transactions.iter().for_each(|item| self.prefetch_nonce(item.borrow().get_nonce_key()));
     }
 
     /// Returns the floor of the client session `key` at the start of a child of the last committed block with `time`.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use jonquil_mempool::Mempool;
 use jonquil_types::{MonotonicTime, Transaction, TransactionId, ValidatorIndex};
 
-use super::Conditions;
 use super::holdings::{Allowance, CreditKind, Holding, Holdings};
 use super::ticket::Ticket;
 use crate::decaying_sum::DecayingSum;
+use crate::ingress::Conditions;
 
 /// A full window counts for this long. Each commit frees a part of it, which all origins would otherwise take at once.
 const CONGESTION_DURATION: Duration = Duration::from_millis(500);
@@ -32,7 +32,7 @@ struct Publication {
     release_at: Option<MonotonicTime>,
 }
 
-pub(super) struct Credit {
+pub(crate) struct Credit {
     own_index: ValidatorIndex,
     /// The work that each origin has recently gossiped.
     demands: Vec<Demand>,
@@ -79,7 +79,7 @@ impl Credit {
         }
     }
 
-    pub(super) fn get_holdings(&self) -> &Holdings {
+    pub(crate) fn get_holdings(&self) -> &Holdings {
         &self.holdings
     }
 
@@ -89,11 +89,11 @@ impl Credit {
     }
 
     /// Returns the work per second that `origin` has recently gossiped.
-    pub(super) fn get_demand(&self, origin: ValidatorIndex, now: MonotonicTime) -> f64 {
+    pub(crate) fn get_demand(&self, origin: ValidatorIndex, now: MonotonicTime) -> f64 {
         self.demands[origin.to_usize()].get_rate(now)
     }
 
-    pub(super) fn record_demand(
+    pub(crate) fn record_demand(
         &mut self,
         origin: ValidatorIndex,
         work: u64,
@@ -104,12 +104,12 @@ impl Credit {
         self.demands[origin.to_usize()].add_amount(work, now);
     }
 
-    pub(super) fn record_space(&mut self, space: u64, now: MonotonicTime) {
+    pub(crate) fn record_space(&mut self, space: u64, now: MonotonicTime) {
         self.space.add_amount(space, now);
     }
 
     /// Returns `window`, or the work with which the recent mix of transactions fills `space_window` if that is less.
-    pub(super) fn limit_window(&self, window: f64, space_window: f64, now: MonotonicTime) -> f64 {
+    pub(crate) fn limit_window(&self, window: f64, space_window: f64, now: MonotonicTime) -> f64 {
         let work = self.demands.iter().map(|demand| demand.get_rate(now)).sum::<f64>()
             + self.unpublished_work as f64;
         let space = self.space.get_rate(now) + self.unpublished_space as f64;
@@ -169,7 +169,7 @@ impl Credit {
         conditions: &Conditions,
         now: MonotonicTime,
     ) -> Allowance {
-        let pending_count = mempool.get_selectable_count() + mempool.get_unverified_count();
+        let pending_count = mempool.get_selectable_count() + mempool.store.get_index().get_unverified_count();
         let undecided_count = mempool.get_current_count() - mempool.get_selectable_count();
         let total_window = self.limit_window(conditions.total_window, conditions.space_window, now);
         let window =
@@ -188,7 +188,7 @@ impl Credit {
         Allowance { free_works, share_work }
     }
 
-    pub(super) fn is_saturated(&self) -> bool {
+    pub(crate) fn is_saturated(&self) -> bool {
         self.full_commit_count >= SATURATION_COMMIT_COUNT
     }
 
@@ -223,7 +223,7 @@ impl Credit {
         self.record_space(ticket.charge.space, now);
         self.record_demand(self.own_index, ticket.charge.work, 1, now);
         let signer = transaction.get_signer();
-        let is_specific = mempool.is_removal(transaction)
+        let is_specific = mempool.rules.is_removal(transaction)
             || release_at.is_none() && transaction.is_in_session() && mempool.has_post_dated_signer(signer);
         let holding = self.holdings.assign_signer(build_holding(ticket), signer, is_specific);
         let arrival_count = mempool.get_arrival_count();

@@ -6,7 +6,7 @@ use jonquil_mempool::Inserted;
 use jonquil_types::{Height, MAX_DEPENDENT_COUNT, VerifiedTransaction};
 
 use super::ticket::Ticket;
-use crate::context::Context;
+use crate::ingress::IngressContext;
 use crate::{Action, Refusal};
 
 struct Call {
@@ -19,7 +19,7 @@ struct Call {
 }
 
 #[derive(Default)]
-pub(super) struct OpenCalls {
+pub(crate) struct OpenCalls {
     calls: BTreeMap<u64, Call>,
     /// The committed height at which the pool last decided on a submission.
     height: Height,
@@ -28,7 +28,7 @@ pub(super) struct OpenCalls {
 
 impl OpenCalls {
     #[cfg(test)]
-    pub(super) fn get_undecided_count(&self) -> usize {
+    pub(crate) fn get_undecided_count(&self) -> usize {
         self.calls.values().map(|call| call.undecided_count).sum()
     }
 
@@ -72,7 +72,7 @@ impl OpenCalls {
         &mut self,
         ticket: Ticket,
         result: Result<Inserted, Refusal>,
-        context: &mut Context,
+        context: &mut IngressContext,
     ) {
         let call = self.get_call(ticket);
         call.results[ticket.index] = result;

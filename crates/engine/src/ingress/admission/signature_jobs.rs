@@ -12,7 +12,7 @@ use jonquil_types::{MonotonicTime, TokenBucket, Transaction, TransactionId, Veri
 
 use super::ticket::Ticket;
 use crate::block_budget::TYPICAL_WORK;
-use crate::context::Context;
+use crate::ingress::IngressContext;
 use crate::{Action, TransactionSource};
 
 /// A larger job is hardly cheaper per signature, and takes longer.
@@ -30,7 +30,7 @@ const SMALL_JOB_BURST: u32 = 8;
 /// would otherwise get only one per interval.
 const SINGLE_JOBS_PER_INTERVAL: u32 = 6;
 
-pub(super) type Verdict = Result<VerifiedTransaction, TransactionId>;
+pub(crate) type Verdict = Result<VerifiedTransaction, TransactionId>;
 
 struct Job {
     number: u64,
@@ -48,10 +48,10 @@ pub(super) struct JobDraft {
     transactions: Vec<Transaction>,
 }
 
-pub(super) struct SignatureJobs {
+pub(crate) struct SignatureJobs {
     /// Without the isolated job.
     max_running_count: usize,
-    pub(super) small_job_interval: Duration,
+    pub(crate) small_job_interval: Duration,
     small_job_budget: TokenBucket,
     /// In the order of their starts.
     jobs: VecDeque<Job>,
@@ -72,7 +72,7 @@ impl JobDraft {
 }
 
 impl SignatureJobs {
-    pub(super) fn new(thread_count: usize) -> Self {
+    pub(crate) fn new(thread_count: usize) -> Self {
         Self {
             max_running_count: thread_count - 1,
             small_job_interval: SMALL_JOB_INTERVAL,
@@ -83,7 +83,7 @@ impl SignatureJobs {
         }
     }
 
-    pub(super) fn is_isolated(&self, client: ClientId) -> bool {
+    pub(crate) fn is_isolated(&self, client: ClientId) -> bool {
         self.isolation_ends.contains_key(&client)
     }
 
@@ -121,7 +121,7 @@ impl SignatureJobs {
     }
 
     /// Does nothing if `draft` is empty.
-    pub(super) fn start_job(&mut self, draft: JobDraft, context: &mut Context) {
+    pub(super) fn start_job(&mut self, draft: JobDraft, context: &mut IngressContext) {
         if draft.tickets.is_empty() {
             return;
         }

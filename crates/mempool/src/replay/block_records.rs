@@ -6,9 +6,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use jonquil_types::{NonceKey, Timestamp, Transaction};
-
-use super::entry::get_id_head;
+use jonquil_types::{NonceKey, Timestamp, Transaction, TransactionId};
 
 /// About 1% of the failing lookups pass a filter of this density.
 const NONCES_PER_FILTER_WORD: usize = 4;
@@ -23,6 +21,11 @@ pub struct NonceRecord {
     pub floor: Timestamp,
     /// The wrapping sum of [`BlockRecords::hash_id`] over the transactions.
     pub id_sum: u64,
+}
+
+/// Returns the first 64 bits of `id`. The low 32 are its prefix.
+pub fn get_id_head(id: &TransactionId) -> u64 {
+    u64::from_le_bytes(id.0.as_chunks().0[0])
 }
 
 #[derive(Debug)]

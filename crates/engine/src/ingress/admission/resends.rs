@@ -17,7 +17,7 @@ type OrderKey = (Address, SortKey);
 
 /// A finished transaction remains until its next check, so the size is at most about twice that of the pool.
 #[derive(Default)]
-pub(super) struct Resends {
+pub(crate) struct Resends {
     unpublished: BTreeMap<OrderKey, Transaction>,
     /// Also has the published ones, so that each is published at most once.
     keys: BTreeSet<OrderKey>,
@@ -65,7 +65,7 @@ impl Resends {
     }
 
     #[cfg(test)]
-    pub(super) fn get_count(&self) -> usize {
+    pub(crate) fn get_count(&self) -> usize {
         self.keys.len()
     }
 }
