@@ -13,10 +13,12 @@ use jonquil_types::probing::{Cell, Table};
 use jonquil_types::{Height, NonceKey, SessionStatus, Timestamp, Transaction};
 
 use crate::PREFETCH_COUNT;
-use crate::containers::{SHARD_COUNT, get_shard_index};
+use crate::containers::SHARD_COUNT;
 
 /// Room for the next insertion, whatever the number of records.
 const SPARE_CELL_COUNT: usize = 8;
+/// A shard is split while the mean one has more records, so the collection of one takes about 0.1 ms at any size of the set.
+const MAX_MEAN_RECORD_COUNT: usize = 4096;
 
 /// All 96 bits of a `NonceKey`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +42,10 @@ struct Shard {
 }
 
 pub struct ReplaySet {
+    /// They are addressed by linear hashing.
     shards: Vec<Shard>,
+    /// Includes the expired records that are not collected yet.
+    record_count: usize,
     hasher: FixedState,
     committed_time: Timestamp,
     /// The last block that `Mempool` has applied.
@@ -77,13 +82,22 @@ impl Shard {
         let elapsed = u32::try_from(self.get_offset(time)).unwrap_or(u32::MAX);
         let live_records = self.records.iter_items().filter(|record| record.expiry_offset > elapsed);
         // Different loads, so that the shards do not all fill within one block.
-        let cell_count = live_records.clone().count() * (4 * SHARD_COUNT + shard_index) / (2 * SHARD_COUNT);
+        let cell_count =
+            live_records.clone().count() * (4 * SHARD_COUNT + shard_index % SHARD_COUNT) / (2 * SHARD_COUNT);
         let mut records = Table::new(cell_count + spare_cell_count);
         for record in live_records {
             records.insert_item(Record { expiry_offset: record.expiry_offset - elapsed, ..record });
         }
         *self = Self { records, base_time: time };
     }
+}
+
+/// The low 32 bits of `hash` are left to the table of the shard.
+#[inline]
+fn find_shard_index(hash: u64, shard_count: usize) -> usize {
+    let mask = shard_count.next_power_of_two() - 1;
+    let index = (hash >> 32) as usize & mask;
+    if index < shard_count { index } else { index & (mask >> 1) }
 }
 
 /// Returns the floor that a session's record with `expiry` stands for, or `None` if it would be negative.
@@ -95,6 +109,7 @@ impl ReplaySet {
     pub fn new(seed: u64) -> Self {
         Self {
             shards: vec![Shard { records: Table::new(0), base_time: Timestamp(0) }; SHARD_COUNT],
+            record_count: 0,
             hasher: FixedState::with_seed(seed),
             committed_time: Timestamp(0),
             applied_height: Height(0),
@@ -110,7 +125,7 @@ impl ReplaySet {
     fn locate_key(&self, key: NonceKey) -> (usize, ShortKey) {
         let (head, tail) = (key.0.as_chunks().0[0], u32::from_le_bytes(key.0.as_chunks().0[2]));
         let hash = self.hasher.hash_one(u64::from_le_bytes(head));
-        (get_shard_index(hash), ShortKey { head, hash: hash as u32 ^ tail })
+        (find_shard_index(hash, self.shards.len()), ShortKey { head, hash: hash as u32 ^ tail })
     }
 
     #[inline]
@@ -150,8 +165,31 @@ impl ReplaySet {
     /// Advances the committed time, and collects one shard so that memory returns after a burst.
     pub fn advance_time(&mut self, block_time: Timestamp) {
         self.committed_time = self.committed_time.max(block_time);
-        self.shards[self.next_shard_index].collect_expired(self.committed_time, self.next_shard_index, 0);
-        self.next_shard_index = (self.next_shard_index + 1) % SHARD_COUNT;
+        self.collect_shard(self.next_shard_index, 0);
+        self.next_shard_index = (self.next_shard_index + 1) % self.shards.len();
+    }
+
+    fn collect_shard(&mut self, index: usize, spare_cell_count: usize) {
+        let shard = &mut self.shards[index];
+        self.record_count -= shard.records.get_item_count();
+        shard.collect_expired(self.committed_time, index, spare_cell_count);
+        self.record_count += shard.records.get_item_count();
+    }
+
+    /// Appends a shard, and moves to it the records that now belong there.
+    fn split_shard(&mut self) {
+        let new_index = self.shards.len();
+        let old_index = new_index - (1 << new_index.ilog2());
+        let old = &mut self.shards[old_index];
+        let mut halves = [(); 2].map(|()| Table::new(old.records.get_cell_count()));
+        for record in old.records.iter_items() {
+            let hash = self.hasher.hash_one(u64::from_le_bytes(record.key.head));
+            halves[usize::from(find_shard_index(hash, new_index + 1) == new_index)].insert_item(record);
+        }
+        let [kept, moved] = halves.map(|records| Shard { records, base_time: old.base_time });
+        *old = kept;
+        self.shards.push(moved);
+        [old_index, new_index].into_iter().for_each(|index| self.collect_shard(index, 0));
     }
 
     /// Records a transaction of the block that was last passed to `advance_time`.
@@ -173,17 +211,24 @@ impl ReplaySet {
         if expires_at <= self.committed_time {
             return;
         }
-        let (shard_index, key) = self.locate_key(key);
-        let shard = &mut self.shards[shard_index];
-        if shard.records.is_full() || shard.get_offset(expires_at) > u32::MAX.into() {
-            shard.collect_expired(self.committed_time, shard_index, SPARE_CELL_COUNT);
+        if self.record_count > MAX_MEAN_RECORD_COUNT * self.shards.len() {
+            self.split_shard();
         }
+        let (shard_index, key) = self.locate_key(key);
+        let shard = &self.shards[shard_index];
+        if shard.records.is_full() || shard.get_offset(expires_at) > u32::MAX.into() {
+            self.collect_shard(shard_index, SPARE_CELL_COUNT);
+        }
+        let shard = &mut self.shards[shard_index];
         // In a valid block `expires_at` is at most 120 s ahead, and the offset has a range of 71 minutes.
         let expiry_offset = u32::try_from(shard.get_offset(expires_at)).unwrap_or(u32::MAX);
         match shard.find_record(key) {
             Some((_, earlier)) if earlier.expiry_offset >= expiry_offset => {}
             Some((index, _)) => shard.records.replace_item(index, Record { key, expiry_offset }),
-            None => shard.records.insert_item(Record { key, expiry_offset }),
+            None => {
+                shard.records.insert_item(Record { key, expiry_offset });
+                self.record_count += 1;
+            }
         }
     }
 }
@@ -195,6 +240,18 @@ mod tests {
     use jonquil_types::hash_value;
 
     use super::*;
+
+    #[test]
+    fn shards_stay_small_and_lose_no_nonce_as_the_set_grows() {
+        let (mut set, count) = (ReplaySet::new(1), 3 * (SHARD_COUNT * MAX_MEAN_RECORD_COUNT) as u64);
+        let build_key = |index: u64| NonceKey(*index.to_le_bytes().repeat(2).first_chunk().unwrap());
+        (0..count).for_each(|index| set.insert_nonce(build_key(index), Timestamp(index + 1)));
+        assert!((0..count + 1000).all(
+            |index| set.find_expiry(build_key(index)) == (index < count).then_some(Timestamp(index + 1))
+        ));
+        let max_count = set.shards.iter().map(|shard| shard.records.get_item_count()).max().unwrap();
+        assert!(max_count < 2 * MAX_MEAN_RECORD_COUNT, "a shard has {max_count} records");
+    }
 
     #[test]
     fn memory_follows_the_live_nonces() {
