@@ -29,7 +29,7 @@ const INITIAL_WORK_RATE_PER_CORE: f64 = 45_000.0 * TYPICAL_WORK as f64;
 /// What votes, ticks and the kernel take at any rate.
 const FIXED_CORE_COUNT: f64 = 0.9;
 /// The core counts for which that holds. Beyond them, single threads limit a node.
-const CORE_COUNTS: RangeInclusive<f64> = 2.0..=10.0;
+const CORE_COUNTS: RangeInclusive<f64> = 2.0..=20.0;
 /// Each further core counts as `FURTHER_CORE_WEIGHTS`, without and with a vectorized verifier. The latter starts at the rate
 /// that slow start would reach on such a host.
 const FULL_RATE_CORE_COUNT: usize = 4;
@@ -165,7 +165,7 @@ mod tests {
             rate.round() as u64 / TYPICAL_WORK
         };
         let hosts = [(1, true), (4, false), (7, false), (7, true), (64, true)];
-        assert_eq!(hosts.map(compute_rate), [49_500, 139_500, 207_000, 342_000, 409_500]);
+        assert_eq!(hosts.map(compute_rate), [49_500, 139_500, 207_000, 342_000, 859_500]);
     }
 
     #[test]

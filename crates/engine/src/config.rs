@@ -104,7 +104,19 @@ impl SyncConfig {
 /// Returns the number of `TransactionSource::Submission` jobs that may run at once. One of them is only for clients that
 /// have sent a forged signature.
 pub fn count_submission_threads(core_count: usize) -> usize {
-    core_count.clamp(2, 8)
+    core_count.clamp(2, (core_count / 2).max(8))
+}
+
+/// Returns the number of `TransactionSource::Gossip` jobs that run at once. It leaves a core to the threads for which a
+/// vote waits.
+pub fn count_gossip_threads(core_count: usize) -> usize {
+    core_count.saturating_sub(1).clamp(1, (core_count / 2).max(4))
+}
+
+/// Returns the factor of the queues of submissions, and the number of threads for `TransactionSource::Repair`. Both are
+/// sized for four cores.
+pub fn compute_capacity_factor(core_count: usize) -> usize {
+    core_count.div_ceil(4).clamp(1, 8)
 }
 
 impl EngineConfig {

@@ -192,7 +192,8 @@ impl Validator {
             ids.iter().map(|id| u32::from_le_bytes(*id.0.first_chunk().unwrap())).collect();
         let mut transactions = Vec::with_capacity(BLOCK_LENGTH);
         self.measure_stage("reconstruct", |Self { mempool, .. }| {
-            mempool.store.create_reader().lock_index().visit_candidates(&prefixes, |index, item| {
+            mempool.store.publish_changes();
+            mempool.store.get_index().visit_candidates(&prefixes, |index, item| {
                 transactions.extend((item.get_id() == ids[index]).then(|| Transaction::clone(item)))
             })
         });

@@ -83,6 +83,7 @@ impl Workload {
         let get_prefix = |item: &Transaction| u32::from_le_bytes(*item.get_id().0.first_chunk().unwrap());
         let prefixes: Vec<_> = transactions.iter().map(get_prefix).collect();
         let block = build_block(transactions);
+        self.mempool.store.publish_changes();
         let visit = measure_duration(|| {
             self.mempool
                 .store

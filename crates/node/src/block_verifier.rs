@@ -1,4 +1,4 @@
-//! The signature checks for which a prevote waits. They have their own thread at normal priority, so they
+//! The signature checks for which a prevote waits. They have their own threads at normal priority, so they
 //! never queue behind submissions or gossip.
 
 use std::iter;
@@ -14,6 +14,7 @@ use crate::inbox::Inbox;
 /// Signatures per batch of a repair job. Certificates are verified between batches.
 pub const REPAIR_BATCH_SIGNATURES: usize = 1024;
 
+#[derive(Clone)]
 pub(crate) struct BlockVerifier {
     pub(crate) transaction_verifier: Arc<CachingVerifier>,
     pub(crate) verifier: Arc<Verifier>,

@@ -18,10 +18,8 @@ use toml::de::{DeTable, DeValue};
 pub const DEFAULT_PEER_PORT: u16 = 26600;
 pub const DEFAULT_RPC_PORT: u16 = 26601;
 pub const DEFAULT_MONITORING_PORT: u16 = 26660;
-/// More would verify faster than the engine and execution threads can follow.
-const MAX_DEFAULT_VERIFICATION_THREADS: usize = 4;
-/// These threads take over a million submissions per second.
-const MAX_DEFAULT_VALIDATOR_RPC_THREADS: usize = 8;
+/// These threads take over two million submissions per second.
+const MAX_DEFAULT_VALIDATOR_RPC_THREADS: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -143,10 +141,8 @@ fn find_table<'a, 'text>(parent: &'a mut DeTable<'text>, key: &str) -> Option<&'
 }
 
 impl ThreadSection {
-    /// By default leaves one core to the threads for which a vote waits.
     pub fn get_verification_count(&self, core_count: usize) -> usize {
-        let default_count = (core_count - 1).clamp(1, MAX_DEFAULT_VERIFICATION_THREADS);
-        self.verification.map_or(default_count, NonZeroUsize::get)
+        self.verification.map_or(jonquil_engine::count_gossip_threads(core_count), NonZeroUsize::get)
     }
 }
 

@@ -174,8 +174,10 @@ impl Lanes {
 
 impl Inbox {
     /// Passes the lanes from `Lane::Command` on to `Consumer::Pool`. Call it before the engine thread starts.
-    pub(crate) fn add_pool_thread(&self) {
-        self.lanes.lock().has_pool_thread = true;
+    pub(crate) fn add_pool_thread(&self, core_count: usize) {
+        let mut lanes = self.lanes.lock();
+        lanes.has_pool_thread = true;
+        lanes.submissions.set_capacity_factor(jonquil_engine::compute_capacity_factor(core_count));
     }
 
     /// Never blocks, and wakes each thread at most once.

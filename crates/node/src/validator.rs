@@ -87,7 +87,7 @@ impl Node {
         if crate::config::count_cores() >= MIN_POOL_THREAD_CORES
             && let Some(worker) = protocol.detach_ingress()
         {
-            inbox.add_pool_thread();
+            inbox.add_pool_thread(crate::config::count_cores());
             let ports = TransactionPorts::new(&workers);
             let thread = PoolThread {
                 worker,

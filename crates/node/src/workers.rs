@@ -201,10 +201,14 @@ pub(crate) fn spawn_workers(
     let (repairs, repair_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let block_verifier =
         BlockVerifier { transaction_verifier, verifier, inbox: shared_inbox, certificate_jobs, repair_jobs };
-    threads.spawn_watched_thread("verify-block", Normal, move |heartbeat| {
-        block_verifier.verify_until_closed(heartbeat);
-        Ok(())
-    })?;
+    for block_verifier in
+        iter::repeat_n(block_verifier, jonquil_engine::compute_capacity_factor(count_cores()))
+    {
+        threads.spawn_watched_thread("verify-block", Normal, move |heartbeat| {
+            block_verifier.verify_until_closed(heartbeat);
+            Ok(())
+        })?;
+    }
 
     // Pages have their own thread, so that they delay no peer that is catching up.
     let (page_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);

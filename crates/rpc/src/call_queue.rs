@@ -21,7 +21,10 @@ pub struct QueuedCall {
 }
 
 /// Clients take turns, each in the order of its calls.
-pub struct CallQueue(FairQueue<(), QueuedCall>);
+pub struct CallQueue {
+    calls: FairQueue<(), QueuedCall>,
+    max_bytes: u64,
+}
 
 impl QueuedCall {
     pub fn new(
@@ -38,20 +41,25 @@ impl QueuedCall {
 
 impl Default for CallQueue {
     fn default() -> Self {
-        Self(FairQueue::new(BYTES_PER_TURN))
+        Self { calls: FairQueue::new(BYTES_PER_TURN), max_bytes: MAX_QUEUED_BYTES }
     }
 }
 
 impl CallQueue {
+    /// Multiplies the default limit by `factor`.
+    pub fn set_capacity_factor(&mut self, factor: usize) {
+        self.max_bytes = MAX_QUEUED_BYTES * factor as u64;
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.calls.is_empty()
     }
 
     /// If the queue is then too large, it refuses the newest calls of the client that has the most bytes in it.
     pub fn push_call(&mut self, call: QueuedCall) {
         let (client, weight) = (call.arrival.client, call.byte_count as u64);
-        self.0.push_item(client, (), call, weight);
-        while let Some(QueuedCall { transactions, reply, .. }) = self.0.evict_excess(MAX_QUEUED_BYTES) {
+        self.calls.push_item(client, (), call, weight);
+        while let Some(QueuedCall { transactions, reply, .. }) = self.calls.evict_excess(self.max_bytes) {
             // A dropped reply would close the client's connection.
             _ = reply.send(Admission::refuse_all(transactions.len(), Refusal::Overloaded));
         }
@@ -59,7 +67,7 @@ impl CallQueue {
 
     /// Returns the next call, unless it has more than `max_bytes`.
     pub fn pop_call(&mut self, max_bytes: usize) -> Option<QueuedCall> {
-        self.0.peek_item().filter(|next| next.item.byte_count <= max_bytes)?;
-        self.0.pop_item()
+        self.calls.peek_item().filter(|next| next.item.byte_count <= max_bytes)?;
+        self.calls.pop_item()
     }
 }

@@ -11,6 +11,7 @@ use jonquil_types::{
 };
 
 use super::quarantine_forger;
+use crate::decaying_sum::DecayingSum;
 use crate::ingress::IngressContext;
 use crate::{Action, TransactionSource};
 
@@ -19,11 +20,13 @@ const JOB_DELAY: Duration = Duration::from_millis(1);
 /// Signatures for about 4 ms of one core, without and with a vectorized verifier. So many start a job beside the running ones.
 /// Smaller jobs would finish a block's gossip sooner, but cost more per signature.
 const PARALLEL_JOB_SIGNATURES: [usize; 2] = [192, 768];
+/// At a high rate, a job beside the running ones waits for the gossip of this time, because its signatures are then cheaper.
+const PARALLEL_JOB_DURATION: Duration = Duration::from_millis(6);
 /// A job ends with the gossip batch that reaches either size.
-const MAX_JOB_SIGNATURES: usize = 2048;
+const MAX_JOB_SIGNATURES: usize = 4096;
 const MAX_JOB_BYTES: usize = 2 << 20;
-/// This many jobs are enough to occupy the verification threads.
-const MAX_JOB_COUNT: usize = 4;
+/// This many jobs of at least half that size may be started however few threads there are.
+const MIN_JOB_LIMIT: usize = 4;
 const MAX_ORIGIN_BYTES: usize = 32 << 20;
 /// An origin may also hold no more than is left of this total, so that floods leave room for the others.
 const MAX_SHARED_BYTES: usize = 128 << 20;
@@ -86,6 +89,8 @@ pub(super) struct UnverifiedGossip {
     waiting_since: Option<MonotonicTime>,
     jobs: BTreeMap<u64, Job>,
     job_count: u64,
+    /// Counts the transactions that needed verification.
+    arrivals: DecayingSum<1200>,
 }
 
 impl UnverifiedGossip {
@@ -113,6 +118,7 @@ impl UnverifiedGossip {
         if transactions.is_empty() {
             return;
         }
+        self.arrivals.add_amount(transactions.len() as u64, now);
         let (queue, size) = (self.queues.entry(origin).or_default(), delivery.batch.get_size());
         queue.byte_count += size;
         self.byte_count += size;
@@ -176,9 +182,18 @@ impl UnverifiedGossip {
 
     /// An upcoming proposer `is_eager`, because it can select only what it has verified.
     pub(super) fn start_jobs(&mut self, is_eager: bool, mempool: &mut Mempool, context: &mut IngressContext) {
-        let min_size = PARALLEL_JOB_SIGNATURES[usize::from(context.config.has_vectorized_verifier)];
-        let thread_count = context.config.core_count.saturating_sub(1).clamp(1, MAX_JOB_COUNT);
-        while self.transaction_count >= MAX_JOB_SIGNATURES && self.jobs.len() < MAX_JOB_COUNT
+        if self.waiting_since.is_none() {
+            return;
+        }
+        let recent_count =
+            self.arrivals.get_rate(context.now.monotonic) * PARALLEL_JOB_DURATION.as_secs_f64();
+        let min_size = (recent_count as usize).clamp(
+            PARALLEL_JOB_SIGNATURES[usize::from(context.config.has_vectorized_verifier)],
+            MAX_JOB_SIGNATURES,
+        );
+        let thread_count = crate::count_gossip_threads(context.config.core_count);
+        while self.transaction_count >= min_size.max(MAX_JOB_SIGNATURES / 2)
+            && self.jobs.len() < thread_count.max(MIN_JOB_LIMIT)
             || self.transaction_count >= min_size && self.jobs.len() < thread_count
             || self.get_deadline().is_some_and(|deadline| is_eager || deadline <= context.now.monotonic)
         {

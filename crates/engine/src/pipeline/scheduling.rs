@@ -10,7 +10,7 @@ use super::{BlockPipeline, Candidate, Verdict};
 use crate::context::Context;
 use crate::{Action, TransactionSource};
 
-/// Signatures per job. No job starts while twice as many await their verdict.
+/// Signatures per job. No job starts while twice as many per thread await their verdict.
 const MAX_JOB_SIGNATURES: usize = 1024;
 /// No undecided block is executed while this many executions await their result.
 const MAX_RUNNING_EXECUTIONS: usize = 2;
@@ -39,7 +39,8 @@ impl BlockPipeline {
                 && self.decisions.values().all(|decided| decided.key.block_id != block_id)
         };
         self.verification_queues.retain(|block_id, queue| !queue.is_empty() && needs_verdicts(*block_id));
-        while self.running_signature_count < 2 * MAX_JOB_SIGNATURES
+        while self.running_signature_count
+            < 2 * MAX_JOB_SIGNATURES * crate::compute_capacity_factor(context.config.core_count)
             && let Some(key @ BlockKey { block_id, .. }) = self.select_unverified_block()
             && let Some(queue) = self.verification_queues.get_mut(&block_id)
         {

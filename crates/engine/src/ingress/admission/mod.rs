@@ -41,6 +41,8 @@ pub(super) struct Admission {
     verified: VecDeque<Ticket>,
     pub(super) resends: Resends,
     unpublished: Vec<Transaction>,
+    /// Multiplies the limits of `queue` and of the jobs.
+    capacity_factor: usize,
 }
 
 impl Admission {
@@ -58,6 +60,7 @@ impl Admission {
             verified: VecDeque::new(),
             resends: Resends::default(),
             unpublished: Vec::new(),
+            capacity_factor: crate::compute_capacity_factor(context.config.core_count),
         }
     }
 

@@ -17,7 +17,7 @@ use crate::{Action, Refusal, Submitter};
 
 /// The longest wait for a signature job, from the arrival of the call at the RPC server. It covers a failed round.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
-/// The work of 32,768 typical transactions, and of at most 48 MiB.
+/// The work of 32,768 typical transactions, and of at most 48 MiB, before `Admission::capacity_factor`.
 const MAX_QUEUED_WORK: u64 = 32_768 * TYPICAL_WORK;
 /// In a saturated chain, a commit leaves this origin's share divided by this without credit in the queue. More would
 /// absorb no burst, and only add latency.
@@ -97,7 +97,11 @@ impl Admission {
         let can_wait = context.block_interval <= QUEUE_TIMEOUT
             || self.awaits_verifier
             || self.signature_jobs.has_isolated_job();
-        self.evict_excess(if can_wait { MAX_QUEUED_WORK } else { 0 }, 0, context);
+        self.evict_excess(
+            if can_wait { MAX_QUEUED_WORK * self.capacity_factor as u64 } else { 0 },
+            0,
+            context,
+        );
     }
 
     fn queue_submission(&mut self, submission: Submission, mempool: &Mempool, context: &mut IngressContext) {
@@ -136,7 +140,8 @@ impl Admission {
     }
 
     fn has_check_capacity(&self) -> bool {
-        self.signature_jobs.count_transactions() + self.verified.len() < MAX_CHECKED_COUNT
+        self.signature_jobs.count_transactions() + self.verified.len()
+            < MAX_CHECKED_COUNT * self.capacity_factor
     }
 
     /// Returns when the submissions that are too few for a full job get one.
