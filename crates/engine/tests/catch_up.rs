@@ -5,12 +5,13 @@ mod fixture;
 use std::sync::Arc;
 
 use jonquil_engine::{
-    Action, ChallengeAnswer, EngineConfig, Event, ExecutionJob, Message, Progress, SyncRequest, SyncResponse,
-    Verifier,
+    Action, ChallengeAnswer, EngineConfig, Event, ExecutionJob, Message, Progress, Refusal, SyncRequest,
+    SyncResponse, Verifier,
 };
+use jonquil_types::testing::sign_transaction;
 use jonquil_types::{
     Ballot, Block, BlockId, BlockPosition, Certificate, CertifiedBlock, Decision, ExecutionOutput,
-    ExecutionResult, Height, MonotonicTime, NodePhase, Now, Round, ValidatorIndex, Vote,
+    ExecutionResult, Height, MonotonicTime, NodePhase, Now, Round, Timestamp, ValidatorIndex, Vote,
 };
 
 use self::fixture::Fixture;
@@ -151,6 +152,48 @@ fn node_recovers_at_its_halt_height_although_the_others_have_passed_it() {
     assert_eq!(fixture.engine.get_phase(), NodePhase::Halted);
     fixture.deliver_message(1, Message::Certificate(sign_commit(&fixture, 100, BlockId([1; 32]))));
     assert_eq!(fixture.engine.get_phase(), NodePhase::Halted);
+}
+
+#[test]
+fn validator_refuses_submissions_while_it_has_not_committed_a_block_that_was_decided_300_ms_ago() {
+    let mut fixture = Fixture::new(4);
+    fixture.engine.handle_event(Event::PeerConnected(ValidatorIndex(1)), Now::default());
+    let get_challenge = |action| match action {
+        Action::Send { message: Message::Challenge(challenge), .. } => Some(challenge),
+        _ => None,
+    };
+    let challenge = fixture.engine.drain_actions().into_iter().find_map(get_challenge).unwrap();
+    let answer =
+        Box::new(ChallengeAnswer { challenge, certificate: None, votes: Vec::new(), proposals: Vec::new() });
+    (1..4).for_each(|peer| drop(fixture.deliver_message(peer, Message::ChallengeAnswer(answer.clone()))));
+    let genesis_id = fixture.committee.chain_id.to_genesis_block_id();
+    let deliver_certificate = |fixture: &mut Fixture, height, parent_id| {
+        let position = BlockPosition { height: Height(height), parent_id, ..BlockPosition::default() };
+        let block_id = Block::new(position, Default::default(), Vec::new()).get_id();
+        fixture.deliver_message(1, Message::Certificate(sign_commit(fixture, height, block_id)));
+    };
+    deliver_certificate(&mut fixture, 1, genesis_id);
+    let parent_id = commit_block(&mut fixture, 1, genesis_id, 0);
+    deliver_certificate(&mut fixture, 2, parent_id);
+
+    // An admitted transaction gets its answer only after its signature check.
+    let list_answers = |fixture: &mut Fixture, milliseconds: u64| {
+        run_tick(fixture, milliseconds);
+        assert_eq!(fixture.engine.get_phase(), NodePhase::Active);
+        let transactions =
+            vec![sign_transaction(fixture.committee.chain_id, 0, milliseconds, Timestamp(0), b"")];
+        let now = Now { monotonic: MonotonicTime(milliseconds * 1000), ..Now::default() };
+        fixture
+            .engine
+            .handle_event(Event::Submit { token: 0, submitter: Default::default(), transactions }, now);
+        let get_results =
+            |action| if let Action::Admitted { results, .. } = action { results } else { Vec::new() };
+        Vec::from_iter(fixture.engine.drain_actions().into_iter().flat_map(get_results))
+    };
+    assert_eq!(list_answers(&mut fixture, 250), []);
+    assert_eq!(list_answers(&mut fixture, 301), [Err(Refusal::NodeBehind)]);
+    commit_block(&mut fixture, 2, parent_id, 360);
+    assert_eq!(list_answers(&mut fixture, 450), []);
 }
 
 #[test]

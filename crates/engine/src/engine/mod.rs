@@ -5,6 +5,7 @@
 
 mod epochs;
 mod ingress_link;
+mod lag;
 mod shutdown;
 mod status;
 
@@ -22,6 +23,7 @@ use jonquil_types::{
 
 use self::ingress_link::IngressLink;
 pub(crate) use self::ingress_link::ReportedState;
+use self::lag::LagTracker;
 pub use self::status::{compute_max_active_lag, compute_stall_timeout};
 use crate::clock_filter::ClockFilter;
 use crate::consensus::read_probes::ReadProbes;
@@ -43,6 +45,7 @@ pub struct Engine {
     sync: Sync,
     read_probes: ReadProbes,
     clock_filter: ClockFilter,
+    lag: LagTracker,
     next_tick_at: MonotonicTime,
     is_upcoming_proposer: bool,
     /// As in `Mempool::has_fee`.
@@ -106,6 +109,7 @@ impl Engine {
             pipeline,
             context,
             clock_filter: ClockFilter::new(now),
+            lag: LagTracker::default(),
             next_tick_at: now.monotonic,
             is_upcoming_proposer: false,
             is_stopping: false,
@@ -151,6 +155,7 @@ impl Engine {
             self.call_consensus(Consensus::prepare_fee_check);
         }
         self.pipeline.start_due_jobs(&mut self.context);
+        self.update_lag();
         self.send_commands();
     }
 

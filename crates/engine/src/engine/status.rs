@@ -70,6 +70,18 @@ impl Engine {
         }
     }
 
+    pub(super) fn update_lag(&mut self) {
+        let Self { context, pipeline, consensus, lag, .. } = self;
+        let heights =
+            (pipeline.get_executed_height(), pipeline.get_decided_height().max(context.get_proven_height()));
+        lag.update_heights(
+            heights,
+            context.block_interval,
+            consensus.estimate_commit_disk_delay(),
+            context.now.monotonic,
+        );
+    }
+
     pub(super) fn build_admission_conditions(&self) -> Conditions {
         let Self { context, pipeline, .. } = self;
         let (budget, now) = (pipeline.get_budget(), context.now.monotonic);
@@ -93,7 +105,8 @@ impl Engine {
         Conditions {
             height: pipeline.get_executed_height(),
             refusal: Refusal::from_phase(self.get_phase())
-                .or(self.consensus.is_removal_pending(context).then_some(Refusal::NodeBehind)),
+                .or((self.lag.is_lagging() || self.consensus.is_removal_pending(context))
+                    .then_some(Refusal::NodeBehind)),
             total_window,
             saturated_window: total_window * SATURATED_WINDOW_FRACTION,
             space_window: block_count * f64::from(MAX_BLOCK_COST) * BLOCK_FILL_FRACTION,

@@ -56,6 +56,15 @@ impl BlockPipeline {
         self.decisions.values().map(|decided| decided.decided_at).min()
     }
 
+    /// Returns the height up to which every height is committed or has a commit certificate.
+    pub(crate) fn get_decided_height(&self) -> Height {
+        let heights = (self.get_next_height().0..).map(Height);
+        heights
+            .take_while(|height| self.decisions.contains_key(height))
+            .last()
+            .unwrap_or(self.get_executed_height())
+    }
+
     pub(crate) fn has_decided_block(&self, height: Height) -> bool {
         self.decisions.get(&height).is_some_and(|decided| self.get_block(decided.key).is_some())
     }
