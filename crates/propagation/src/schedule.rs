@@ -108,6 +108,8 @@ pub(crate) struct RepairSchedule {
     started_at: Option<MonotonicTime>,
     /// The time from `started_at` to the next escalation.
     escalation_age: Duration,
+    /// The most slots that were at once missing here and promised by a member of the group, which so lacked them too.
+    max_promised_count: u32,
     /// The records are indexed by validator.
     peers: Vec<PeerRecord>,
     fragments: BTreeMap<usize, FragmentSchedule>,
@@ -174,6 +176,7 @@ impl RepairSchedule {
             is_required: false,
             started_at: None,
             escalation_age: ESCALATION_DELAY,
+            max_promised_count: 0,
             peers,
             fragments: BTreeMap::new(),
         }
@@ -294,10 +297,15 @@ impl RepairSchedule {
         environment: &mut Environment,
         context: &Context,
     ) {
+        let promised = self.fragments.iter().filter(|(_, fragment)| fragment.group_deferred_until.is_some());
+        let promised_count =
+            promised.filter_map(|(index, _)| Some(assembly.get_deficit(*index)?.1.count_ones())).sum();
+        self.max_promised_count = self.max_promised_count.max(promised_count);
         if age < self.escalation_age {
             return;
         }
-        if assembly.count_missing_slots() as usize * TYPICAL_TRANSACTION_BYTES
+        let first_count = if self.escalation_age == ESCALATION_DELAY { self.max_promised_count } else { 0 };
+        if assembly.count_missing_slots().max(first_count) as usize * TYPICAL_TRANSACTION_BYTES
             > compute_budget_share(0, environment)
         {
             // The holders get a whole round trip, or the part from the farthest one would always be escalated.
