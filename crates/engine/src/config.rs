@@ -22,6 +22,9 @@ pub struct EngineConfig {
     /// As in `TransactionVerifier::is_vectorized`. The driver sets it.
     #[serde(skip)]
     pub has_vectorized_verifier: bool,
+    /// An upcoming proposer passes its arrivals to the fee worker once it has this many. The driver sets it.
+    #[serde(skip)]
+    pub min_fee_precheck_count: usize,
     /// How long each event waits for an ingress that is not detached. The simulator sets it to model a busy thread.
     #[serde(skip)]
     pub ingress_delay: Duration,

@@ -68,6 +68,15 @@ impl Application for Exchange {
         crate::funding::read_debit_rates(state)
     }
 
+    fn add_fee_bounds(
+        state: &State,
+        transactions: &[Transaction],
+        rates: &DebitRates,
+        bounds: &mut jonquil_state::FeeBounds,
+    ) {
+        crate::funding::add_fee_bounds(state, transactions, rates, bounds);
+    }
+
     fn sum_debits(block: &Block, rates: &DebitRates) -> BlockDebits {
         crate::funding::sum_debits(block, rates)
     }

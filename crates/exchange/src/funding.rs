@@ -3,9 +3,10 @@
 
 mod ceilings;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use jonquil_state::{
-    ACCUMULATOR_KEY, Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayBuilder, State,
+    ACCUMULATOR_KEY, Application, BlockDebits, DebitRates, DraftVerdicts, FeeBounds, FeeVerdict,
+    OverlayBuilder, State,
 };
 use jonquil_types::{
     Address, AllowanceFunding, Block, Funding, PublicKey, RulesVersion, Transaction, VerifiedTransaction,
@@ -112,8 +113,7 @@ fn derive_allowance_address(account: Address, sponsor: Address) -> Address {
 }
 
 /// Decodes each transaction some time after its prefetch.
-fn iter_requests(block: &Block) -> impl Iterator<Item = Request<'_>> {
-    let transactions = block.get_transactions();
+fn iter_requests(transactions: &[Transaction]) -> impl Iterator<Item = Request<'_>> {
     transactions.iter().zip(LOOKAHEAD_COUNT..).map(|(transaction, upcoming_index)| {
         transactions.get(upcoming_index).inspect(|upcoming| upcoming.prefetch_header());
         Request::new(transaction)
@@ -126,7 +126,8 @@ pub(crate) fn sum_debits(block: &Block, rates: &DebitRates) -> BlockDebits {
 
 fn sum_possible_debits(block: &Block, rates: &DebitRates, ceilings: &BalanceCeilings) -> BlockDebits {
     let mut debits = BlockDebits::for_block(block);
-    iter_requests(block).for_each(|request| add_debit(&mut debits, rates, ceilings, &request));
+    iter_requests(block.get_transactions())
+        .for_each(|request| add_debit(&mut debits, rates, ceilings, &request));
     debits
 }
 
@@ -188,17 +189,57 @@ fn check_debits(
         add_debit(&mut debits, rates, ceilings, &request);
         is_certain.then_some((payer_index, min_balance))
     };
-    let requirements = Vec::from_iter(iter_requests(block).map(compute_requirement));
-    let mut balances = Vec::with_capacity(payers.len());
-    for batch in payers.chunks(PREFETCH_BATCH_LENGTH) {
-        let keys = Vec::from_iter(batch.iter().map(|payer| build_balance_key(*payer, QUOTE_ASSET)));
-        balances.extend(batch.iter().zip(state.list_values(&keys)).map(|(payer, value)| {
-            let free = value.map_or(0, |bytes| Balance::decode_value(bytes).expect(SCHEMA_INVARIANT).0.free);
-            free.saturating_sub(sum_ancestors(*payer))
-        }));
-    }
+    let requirements = Vec::from_iter(iter_requests(block.get_transactions()).map(compute_requirement));
+    let balances = Vec::from_iter(
+        iter_free_balances(state, &payers).map(|(payer, free)| free.saturating_sub(sum_ancestors(*payer))),
+    );
     let is_covered = |(payer_index, min_balance)| balances[payer_index as usize] >= min_balance;
     requirements.into_iter().map(|requirement| requirement.is_some_and(is_covered)).collect()
+}
+
+/// Yields each of `payers` with its free balance of asset 0, and overlaps the cache misses.
+fn iter_free_balances<'a>(
+    state: &'a State,
+    payers: &'a [Address],
+) -> impl Iterator<Item = (&'a Address, u128)> {
+    payers.chunks(PREFETCH_BATCH_LENGTH).flat_map(|batch| {
+        let keys = Vec::from_iter(batch.iter().map(|payer| build_balance_key(*payer, QUOTE_ASSET)));
+        let decode_free = |bytes| Balance::decode_value(bytes).expect(SCHEMA_INVARIANT).0.free;
+        Vec::from_iter(
+            batch
+                .iter()
+                .zip(state.list_values(&keys))
+                .map(|(payer, value)| (payer, value.map_or(0, decode_free))),
+        )
+    })
+}
+
+/// [`check_debits`] for transactions whose order is not known yet.
+pub(crate) fn add_fee_bounds(
+    state: &State,
+    transactions: &[Transaction],
+    rates: &DebitRates,
+    bounds: &mut FeeBounds,
+) {
+    let (mut debits, mut overlay) =
+        (BlockDebits::for_transaction_count(transactions.len()), OverlayBuilder::new(state));
+    let (ledger, mut payers) =
+        (&mut Ledger::new(&mut overlay), HashSet::with_capacity(transactions.len() / 2));
+    ledger.fee = rates.fee;
+    for request in iter_requests(transactions).filter(|request| !request.is_skip) {
+        ledger.select_payer(&request, ledger.find_account(&request));
+        payers.insert(ledger.get_payer());
+        if let Some((address, amount)) = read_allowance(ledger) {
+            bounds.add_limit(&address, amount.into());
+        }
+        if let Some(delegation) = request.payload.as_ref().ok().and_then(|payload| payload.delegation) {
+            bounds.add_used_grant(delegation.account, request.signer);
+        }
+        add_debit(&mut debits, rates, &BalanceCeilings::default(), &request);
+    }
+    bounds.add_debits(&debits);
+    iter_free_balances(state, &Vec::from_iter(payers))
+        .for_each(|(payer, free)| bounds.add_limit(payer, free));
 }
 
 /// Returns the address and the available amount of the allowance that pays for the current transaction.

@@ -3,9 +3,10 @@
 mod support;
 
 use jonquil_exchange::*;
-use jonquil_state::Application;
 use jonquil_state::FeeVerdict::{Deferred, Paid, Unpaid};
+use jonquil_state::{Application, FeeBounds};
 use jonquil_types::{Block, MAX_DEPENDENT_COUNT};
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use support::*;
@@ -173,4 +174,39 @@ fn overdraft_beside_an_order_leaves_no_later_fee_in_doubt() {
     let draft = build_draft(&chain, 1, vec![(1, build_transfer(2, 1000)); 2]);
     let uncertain_flags = Exchange::find_uncertain(&chain.state, &[], &draft);
     assert_eq!(uncertain_flags, [false; 2], "the fee after an overdraft is uncertain");
+}
+
+#[test]
+fn transactions_within_their_fee_bounds_pay_in_any_order_after_the_added_block() {
+    let mut certain_count = 0;
+    for seed in 0..2000 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let chain = Chain::new(FEE, (1..4).map(|account| (account, 0, 110)));
+        let draw_request = |_| {
+            let operations = [
+                build_transfer(rng.random_range(1..5), rng.random_range(1..60)),
+                build_order(rng.random_range(0..4), Side::Buy, 1, rng.random_range(1..60)),
+            ];
+            (rng.random_range(1..4), operations[rng.random_range(0..2)].clone())
+        };
+        let mut requests = Vec::from_iter((0..7).map(draw_request));
+        let parent = build_draft(&chain, 1, requests.split_off(5));
+        let (rates, mut bounds) = (Exchange::read_debit_rates(&chain.state), FeeBounds::default());
+        for chunk in build_draft(&chain, 10, requests.clone()).get_transactions().chunks(2) {
+            Exchange::add_fee_bounds(&chain.state, chunk, &rates, &mut bounds);
+        }
+        let debits = Exchange::sum_debits(&parent, &rates);
+        bounds.add_debits(&debits);
+        if !bounds.is_uncertain() {
+            certain_count += 1;
+            requests.shuffle(&mut rng);
+            let draft = build_draft(&chain, 10, requests);
+            assert_eq!(
+                Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft),
+                [Paid; 5],
+                "seed {seed}"
+            );
+        }
+    }
+    assert!((100..1900).contains(&certain_count), "{certain_count} of 2,000 sets were certain");
 }

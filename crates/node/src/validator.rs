@@ -22,6 +22,9 @@ use crate::threads::ThreadPriority;
 use crate::workers::{ServingPort, WorkerContext, spawn_workers};
 use crate::{Home, Node, Protocol};
 
+/// The check of fewer transactions would save a proposal less than a millisecond.
+const MIN_FEE_PRECHECK_COUNT: usize = 2048;
+
 impl Node {
     /// Recovers the chain from the disk, then joins the network and serves RPC. The engine thread
     /// drives `wrap_engine(engine)`.
@@ -52,6 +55,7 @@ impl Node {
             Clock::new(),
             jonquil_engine::EngineConfig {
                 core_count: crate::config::count_cores(),
+                min_fee_precheck_count: MIN_FEE_PRECHECK_COUNT,
                 has_vectorized_verifier: home.config.transaction_verifier.is_vectorized(),
                 ..home.config.engine.clone()
             },

@@ -85,6 +85,16 @@ pub trait Application {
         BlockDebits::for_block(block)
     }
 
+    /// Adds to the bounds the most that the transactions can debit, and what their payers have in the state.
+    fn add_fee_bounds(
+        _state: &State,
+        _transactions: &[jonquil_types::Transaction],
+        _rates: &DebitRates,
+        bounds: &mut crate::FeeBounds,
+    ) {
+        bounds.mark_uncertain();
+    }
+
     /// Returns for each transaction of the block whether it would pay its fee, if the ancestors and then the block were
     /// executed on the state. Their heights must continue that of the state. The paid transactions form a valid block.
     fn find_unpaid(_state: &State, _ancestors: &[(&Block, &BlockDebits)], _block: &Block) -> Vec<FeeVerdict> {

@@ -35,7 +35,7 @@ mod typed_table;
 pub use accumulator::ACCUMULATOR_KEY;
 pub use block_proof::{BlockProof, MAX_PROVEN_HEIGHTS, ProvenLeaves};
 pub use builder::OverlayBuilder;
-pub use debits::{BlockDebits, DebitRates};
+pub use debits::{BlockDebits, DebitRates, FeeBounds};
 pub use draft_verdicts::DraftVerdicts;
 pub use execution::{Application, CommittedOutput, FeeVerdict, Overlay, ParentMismatch, execute_block};
 pub use overlay_tree::{OverlayTree, PreparedCommit};

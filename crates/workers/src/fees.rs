@@ -12,6 +12,7 @@ use jonquil_types::{Block, BlockId, Height, TransactionId};
 use parking_lot::Mutex;
 
 use crate::SharedState;
+use crate::fee_precheck::FeePrecheck;
 
 /// The first removal may change balances, and the second changes none. The third check then fails only if the smaller
 /// block lets a sweep pass its former work limit.
@@ -25,6 +26,7 @@ pub struct FeeWorker<A> {
     debits: HashMap<BlockId, BlockDebits>,
     /// Those of `debits`.
     rates: DebitRates,
+    precheck: FeePrecheck,
     application: PhantomData<fn() -> A>,
 }
 
@@ -35,6 +37,7 @@ impl<A: Application> FeeWorker<A> {
             overlays,
             debits: HashMap::new(),
             rates: DebitRates::default(),
+            precheck: FeePrecheck::default(),
             application: PhantomData,
         }
     }
@@ -48,6 +51,9 @@ impl<A: Application> FeeWorker<A> {
             };
             self.sum_debits(ancestors, height, rates);
         }
+        if let FeeJob::Candidates(transactions) = &job {
+            self.precheck.add_transactions::<A>(&self.committed.read_committed().state, transactions);
+        }
         let read_funding = |transactions: &[_]| {
             let state = &self.committed.read_committed().state;
             FundingList { height: state.get_height(), items: A::read_funding(state, transactions) }
@@ -57,7 +63,7 @@ impl<A: Application> FeeWorker<A> {
                 FeeReport::Submission { funding: read_funding(&transactions), transactions }
             }
             FeeJob::Audit(transactions) => FeeReport::Audit(read_funding(&transactions)),
-            FeeJob::Preparation(_) => FeeReport::Preparation,
+            FeeJob::Preparation(_) | FeeJob::Candidates(_) => FeeReport::Preparation,
             FeeJob::Proposal { ancestors, draft } if self.is_certain(&ancestors, &draft) => {
                 FeeReport::Proposal { block: draft, unpaid_ids: Vec::new() }
             }
@@ -68,15 +74,21 @@ impl<A: Application> FeeWorker<A> {
         })
     }
 
-    /// Makes `debits` hold exactly those of `ancestors` that are above `height`.
+    /// Makes `debits` hold exactly those of `ancestors` that are above `height` or the base of `precheck`, and adds them to that.
     fn sum_debits(&mut self, ancestors: &[Arc<Block>], height: Height, rates: DebitRates) {
         let mut cached = std::mem::take(&mut self.debits);
         if std::mem::replace(&mut self.rates, rates) != self.rates {
             cached.clear();
         }
-        for block in ancestors.iter().filter(|block| block.get_height() > height) {
+        let base_height = self.precheck.get_base_height();
+        for block in
+            ancestors.iter().filter(|block| block.get_height() > height.min(base_height.unwrap_or(height)))
+        {
             let key = block.get_id();
             self.debits.insert(key, cached.remove(&key).unwrap_or_else(|| A::sum_debits(block, &self.rates)));
+            if base_height.is_some_and(|base_height| block.get_height() > base_height) {
+                self.precheck.add_block(block, &self.debits[&key], &self.rates);
+            }
         }
     }
 
@@ -98,8 +110,17 @@ impl<A: Application> FeeWorker<A> {
     fn is_certain(&mut self, ancestors: &[Arc<Block>], draft: &Block) -> bool {
         let committed = self.committed.clone();
         let state = &committed.read_committed().state;
-        self.list_ancestors(state, ancestors, draft)
-            .is_some_and(|ancestors| !A::find_uncertain(state, &ancestors, draft).contains(&true))
+        let mut is_prechecked = false;
+        if self.precheck.get_base_height().is_some() && state.get_height() < draft.get_height() {
+            self.precheck.add_transactions::<A>(state, draft.get_transactions());
+            self.sum_debits(ancestors, state.get_height(), A::read_debit_rates(state));
+            is_prechecked = self.precheck.is_certain(ancestors.iter().map(Arc::as_ref), draft);
+        }
+        self.precheck.clear_checks();
+        is_prechecked
+            || self
+                .list_ancestors(state, ancestors, draft)
+                .is_some_and(|ancestors| !A::find_uncertain(state, &ancestors, draft).contains(&true))
     }
 
     fn check_draft(

@@ -10,6 +10,7 @@ mod checkpoint;
 mod config;
 mod error;
 mod execution;
+mod fee_precheck;
 mod fees;
 mod growth;
 mod headers;

@@ -83,6 +83,10 @@ impl BlockBuilder {
         mempool: &mut Mempool,
         context: &mut IngressContext,
     ) {
+        let is_upcoming = context.view.is_upcoming_proposer;
+        if let Some(job) = mempool.poll_candidates(is_upcoming, context.config.min_fee_precheck_count) {
+            context.push_action(Action::CheckFees(job));
+        }
         self.request.take_if(|it| it.template.position.height <= mempool.get_committed_height());
         let start_time = self
             .request

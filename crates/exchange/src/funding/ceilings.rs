@@ -36,7 +36,7 @@ impl BalanceCeilings {
             Self(foldhash::HashSet::from_iter(accounts).into_iter().filter_map(read_total).collect());
         for block in blocks {
             if !ceilings.is_empty() {
-                iter_requests(block).for_each(|request| ceilings.add_credits(&request));
+                iter_requests(block.get_transactions()).for_each(|request| ceilings.add_credits(&request));
             }
         }
         ceilings

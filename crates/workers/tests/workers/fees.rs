@@ -32,6 +32,23 @@ fn draft_is_checked_against_its_own_parent_whichever_block_was_prepared() {
 }
 
 #[test]
+fn prechecked_draft_is_checked_against_a_parent_that_arrives_later_or_is_not_listed() {
+    let chain = Chain::new(1, 1);
+    let mut worker = chain.boot_node(&SimulatedDisk::new()).workers.fees;
+    let (parents, draft) =
+        ([chain.build_block(1, &[0; 1]), chain.build_block(1, &[0; 10])], chain.build_block(2, &[0]));
+    for (ancestors, expected_count) in [(&parents[..1], 1), (&parents[1..], 0), (&[], 0)] {
+        worker.handle_job(FeeJob::Candidates(draft.get_transactions().to_vec()));
+        worker.handle_job(FeeJob::Preparation(parents[..1].to_vec()));
+        let job = FeeJob::Proposal { ancestors: ancestors.to_vec(), draft: draft.clone() };
+        let Event::FeesChecked(FeeReport::Proposal { block, .. }) = worker.handle_job(job) else {
+            panic!("expected FeeReport::Proposal");
+        };
+        assert_eq!(block.get_transactions().len(), expected_count);
+    }
+}
+
+#[test]
 fn block_has_no_transaction_that_the_removal_of_another_has_left_unpaid() {
     let chain = Chain::new(1, 1);
     let mut worker = chain.boot_node(&SimulatedDisk::new()).workers.fees;

@@ -46,6 +46,20 @@ impl Application for TestApplication {
         debits
     }
 
+    fn add_fee_bounds(
+        _state: &State,
+        transactions: &[Transaction],
+        _rates: &DebitRates,
+        bounds: &mut jonquil_state::FeeBounds,
+    ) {
+        let mut debits = BlockDebits::for_transaction_count(transactions.len());
+        for item in transactions {
+            debits.add_amount(&item.get_signer(), item.get_payload().len() as u128);
+            bounds.add_limit(&item.get_signer(), 10);
+        }
+        bounds.add_debits(&debits);
+    }
+
     /// Every balance is 10. A dependent transaction pays only after another one, and its removal may leave the next first.
     fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<FeeVerdict> {
         let sum_debits =

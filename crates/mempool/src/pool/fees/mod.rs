@@ -10,7 +10,9 @@ mod reservations;
 use std::iter;
 use std::sync::Arc;
 
-use jonquil_types::{Block, Funding, Height, MonotonicTime, Now, TransactionId, VerifiedTransaction};
+use jonquil_types::{
+    Block, Funding, Height, MonotonicTime, Now, Transaction, TransactionId, VerifiedTransaction,
+};
 
 use self::audit_schedule::{AUDIT_AGE, AuditSchedule, EntryId};
 use self::height_times::HeightTimes;
@@ -31,6 +33,8 @@ pub enum FeeJob {
     Audit(Vec<VerifiedTransaction>),
     /// Shortens a later `Proposal` whose ancestors are among these blocks. It affects no result.
     Preparation(Vec<Arc<Block>>),
+    /// Shortens a later `Proposal` whose draft has these transactions. It affects no result.
+    Candidates(Vec<Transaction>),
     /// Removes from `draft` the transactions that would pay no fee. `ancestors` ascend in height, end with the
     /// parent of `draft`, and include each block that the committed state may still lack.
     Proposal { ancestors: Vec<Arc<Block>>, draft: Arc<Block> },
@@ -40,18 +44,13 @@ pub enum FeeJob {
 #[derive(Clone, Debug)]
 pub enum FeeReport {
     /// The input for [`Mempool::insert_submissions`].
-    Submission {
-        transactions: Vec<VerifiedTransaction>,
-        funding: FundingList,
-    },
+    Submission { transactions: Vec<VerifiedTransaction>, funding: FundingList },
     /// The input for [`Mempool::finish_audit`].
     Audit(FundingList),
+    /// It also answers `Candidates`.
     Preparation,
     /// `block` is the draft without `unpaid_ids`, which are the input for [`Mempool::remove_unpaid`].
-    Proposal {
-        block: Arc<Block>,
-        unpaid_ids: Vec<TransactionId>,
-    },
+    Proposal { block: Arc<Block>, unpaid_ids: Vec<TransactionId> },
 }
 
 /// The funding of each transaction of a job, in order, in the committed state of `height`.
@@ -72,6 +71,8 @@ pub(super) struct FeeState {
     /// The entries of the running audit.
     audited_ids: Vec<EntryId>,
     removed_count: u64,
+    /// The arrivals since the last `FeeJob::Candidates`, while this validator is about to propose.
+    candidates: Option<Vec<Transaction>>,
 }
 
 impl FeeState {
@@ -93,6 +94,9 @@ impl FeeState {
 
     pub fn record_insertion(&mut self, slot: Slot, entry: &Entry) {
         self.schedule.record_arrival(slot, entry);
+        if let Some(candidates) = self.candidates.as_mut().filter(|_| entry.location.is_selectable()) {
+            candidates.push(Transaction::clone(&entry.transaction));
+        }
     }
 
     pub fn record_removal(&mut self, entry: &Entry, committed_height: Height) {
@@ -116,6 +120,7 @@ impl Mempool {
             proposal_times: HeightTimes::default(),
             audited_ids: Vec::new(),
             removed_count: 0,
+            candidates: None,
         });
     }
 
@@ -141,6 +146,14 @@ impl Mempool {
             let block_age = now.wall - self.replay_set.get_committed_time();
             fees.proposal_times.record_height(self.committed_height, now.monotonic - block_age);
         }
+    }
+
+    /// Returns the arrivals while `is_upcoming_proposer`, once there are `min_count`. Call it after each event.
+    pub fn poll_candidates(&mut self, is_upcoming_proposer: bool, min_count: usize) -> Option<FeeJob> {
+        let fees = self.fees.as_mut()?;
+        fees.candidates = is_upcoming_proposer.then(|| fees.candidates.take().unwrap_or_default());
+        let candidates = fees.candidates.as_mut().filter(|it| it.len() >= min_count.max(1))?;
+        Some(FeeJob::Candidates(std::mem::take(candidates)))
     }
 
     /// Returns the audit that is due. Call it after each event, and at least 20 times a second.

@@ -107,6 +107,8 @@ impl Validator {
             FeeJob::Audit(transactions) => {
                 (transactions.len(), FeeReport::Audit(build_funding(&transactions)))
             }
+            // The model charges the whole check to the draft.
+            FeeJob::Candidates(_) => (0, FeeReport::Preparation),
             FeeJob::Preparation(ancestors) => (count_unsummed(&ancestors), FeeReport::Preparation),
             FeeJob::Proposal { ancestors, draft, .. } => {
                 let count = count_unsummed(&ancestors) + draft.get_transactions().len();
