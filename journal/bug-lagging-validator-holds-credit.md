@@ -11,7 +11,7 @@ But the lagging validator then admitted more in the overload, the mean goodput f
 
 **Also failed:** Subtracting those blocks from the window's count changed no run. Sampling the speed from blocks of 128 transactions, to shrink the first window, lowered the goodput of eight seeds by 7%.
 
-**Status:** Open: `refusals_end_two_seconds_after_each_seed_of_a_fivefold_overload`. A slow validator's own window follows its own speed, which probably keeps it saturated while the chain's backlog drains.
+**Status:** Fixed: a validator whose commits trail the chain by 300 ms stops admitting (`pool-split.md`), and `refusals_end_two_seconds_after_each_seed_of_a_fivefold_overload` passes. The earlier guess follows. A slow validator's own window follows its own speed, which probably keeps it saturated while the chain's backlog drains.
 The mean goodput is only 0.86 to 0.90 of the capacity, so any change of timing can take that test below its 0.85.
 
 ## The saturated window is not the cause

@@ -109,12 +109,13 @@ fn predict_surge(options: &str) -> Prediction {
 
 const FIVEFOLD_SURGE: &str = "--surge-rate 55000 --surge-duration 10s --duration 19s";
 
-static FIVEFOLD_OVERLOADS: LazyLock<[Prediction; 4]> = LazyLock::new(|| predict_seeds(FIVEFOLD_SURGE));
+static FIVEFOLD_OVERLOADS: LazyLock<[Prediction; 4]> = LazyLock::new(|| predict_seeds(FIVEFOLD_SURGE, 0));
 
-fn predict_seeds(options: &str) -> [Prediction; 4] {
+fn predict_seeds(options: &str, first_seed: u64) -> [Prediction; 4] {
     std::thread::scope(|scope| {
-        let threads =
-            [0, 1, 2, 3].map(|seed| scope.spawn(move || predict_surge(&format!("{options} --seed {seed}"))));
+        let threads = [0, 1, 2, 3]
+            .map(|offset| first_seed + offset)
+            .map(|seed| scope.spawn(move || predict_surge(&format!("{options} --seed {seed}"))));
         threads.map(|thread| thread.join().unwrap())
     })
 }
@@ -129,7 +130,7 @@ fn compute_mean_goodput(predictions: &[Prediction]) -> f64 {
 
 /// One more message in a run changes its goodput by up to 15%, so this is the mean of four seeds.
 static CAPACITY: LazyLock<f64> = LazyLock::new(|| {
-    compute_mean_goodput(&predict_seeds("--surge-rate 14000 --surge-duration 8s --duration 13s"))
+    compute_mean_goodput(&predict_seeds("--surge-rate 14000 --surge-duration 8s --duration 13s", 0))
 });
 
 #[test]
@@ -143,9 +144,7 @@ fn fivefold_overload_keeps_the_goodput() {
     }
 }
 
-/// Known issue: one slow host lowers the goodput.
 #[test]
-#[should_panic(expected = "a seed has a goodput of")]
 fn each_seed_of_a_fivefold_overload_keeps_the_goodput() {
     for goodput in FIVEFOLD_OVERLOADS.iter().map(get_goodput) {
         assert!(goodput >= 0.85 * *CAPACITY, "a seed has a goodput of {goodput} tx/s");
@@ -162,13 +161,11 @@ fn refusals_end_two_seconds_after_a_fivefold_overload() {
     assert_no_late_refusal(&FIVEFOLD_OVERLOADS[0]);
 }
 
-/// Known issue: a validator that is slower than the quorum stays saturated while the backlog drains.
 #[test]
-#[should_panic(expected = "refusals continued 2 s after the surge")]
 fn refusals_end_two_seconds_after_each_seed_of_a_fivefold_overload() {
     FIVEFOLD_OVERLOADS.iter().for_each(assert_no_late_refusal);
-    for seed in 4..20 {
-        assert_no_late_refusal(&predict_surge(&format!("{FIVEFOLD_SURGE} --seed {seed}")));
+    for first_seed in (4..20).step_by(4) {
+        predict_seeds(FIVEFOLD_SURGE, first_seed).iter().for_each(assert_no_late_refusal);
     }
 }
 

@@ -130,7 +130,6 @@ pub struct Mempool {
 
 impl Mempool {
     /// `classify` takes the payload. `seed` keys the hashers, so a node keeps it secret.
-
     pub fn new(config: MempoolConfig, classify: fn(&[u8]) -> Priority, seed: u64) -> Self {
         Self {
             rules: PayloadRules::new(classify),
