@@ -123,9 +123,14 @@ impl Archiver {
         };
         let probe_batch = |batch: &[BundleId]| {
             thread::scope(|scope| {
-                let probes = batch.iter().map(|&id| scope.spawn(move || (!is_held(id)).then_some(id)));
-                let probes = Vec::from_iter(probes).into_iter();
-                Vec::from_iter(probes.filter_map(|probe| probe.join().expect("a probe does not panic")))
+                let start_probe = |&id| (id, thread::Builder::new().spawn_scoped(scope, move || is_held(id)));
+                let probes = Vec::from_iter(batch.iter().map(start_probe)).into_iter();
+                Vec::from_iter(probes.filter_map(|(id, probe)| {
+                    // At a thread limit, this thread probes.
+                    let is_held =
+                        probe.map_or_else(|_| is_held(id), |it| it.join().expect("a probe does not panic"));
+                    (!is_held).then_some(id)
+                }))
             })
         };
         ids.chunks(CONCURRENT_PROBE_COUNT).flat_map(probe_batch).collect()

@@ -78,12 +78,8 @@ struct PinnedLocation<'a> {
 impl LocationRuntime {
     pub fn new() -> io::Result<Arc<Self>> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder
-            .worker_threads(2)
-            .max_blocking_threads(16)
-            .thread_name("archive-io")
-            .enable_all()
-            .build()?;
+        builder.worker_threads(2).max_blocking_threads(16).thread_name("archive-io");
+        let runtime = jonquil_dial::build_runtime(&mut builder)?;
         Ok(Arc::new(Self { runtime: Some(runtime), is_cancelled: watch::Sender::new(false) }))
     }
 

@@ -29,13 +29,9 @@ impl FeedService {
         worker: &ServingWorker,
         priority: ThreadPriority,
     ) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("feed")
-            .on_thread_start(move || set_thread_priority(priority))
-            .enable_all()
-            .build()
-            .context("cannot start the feed thread")?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("feed").on_thread_start(move || set_thread_priority(priority));
+        let runtime = jonquil_dial::build_runtime(&mut builder).context("cannot start the feed thread")?;
         let publisher = Publisher::new(tip.cloned());
         let server =
             FeedServer::new(home.config.feed.clone(), verifier, publisher.clone(), worker.create_copy());

@@ -82,10 +82,11 @@ pub(crate) fn count_dropped_lines() -> u64 {
 pub(crate) fn close_log() {
     let (sender, receiver) = mpsc::channel();
     // With a full queue, the guard prints to standard output, which may be the same blocked pipe. The lock makes a
-    // concurrent caller wait for the flush too.
+    // concurrent caller wait for the flush too. If no thread can start, `sender` gives the log thread the whole timeout.
+    let flush_sender = sender.clone();
     _ = thread::Builder::new().name("log-flush".into()).spawn(move || {
         *WORKER_GUARD.lock() = None;
-        sender.send(())
+        flush_sender.send(())
     });
     _ = receiver.recv_timeout(FLUSH_TIMEOUT);
 }

@@ -24,7 +24,7 @@ fn find_shortage(max_state_entries: u64, is_validator: bool, limit: MemoryLimit)
 pub(crate) fn check_state_limit(state: &State, is_validator: bool) {
     let limits = StateLimitsQuery.read_state(state).ok();
     if let Some(message) =
-        limits.and_then(|it| find_shortage(it.max_state_entries, is_validator, read_memory_limit()))
+        limits.and_then(|it| find_shortage(it.max_state_entries, is_validator, read_memory_limit(0)))
     {
         tracing::warn!("{message}");
     }

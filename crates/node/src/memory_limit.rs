@@ -5,6 +5,9 @@ use std::path::Path;
 
 use rustix::process::{Resource, getrlimit};
 
+/// The default of the standard library and of Tokio.
+const THREAD_STACK_BYTES: u64 = 2 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct MemoryLimit {
     /// Completes "the limit of".
@@ -31,30 +34,55 @@ fn read_cgroup_limit(mount_point: &Path, memberships: &str) -> Option<u64> {
     memberships.lines().filter_map(read_lowest_limit).min()
 }
 
+/// Returns the number of the line `field` in a file such as `/proc/self/status`.
+fn parse_field(text: &str, field: &str) -> u64 {
+    let value = text.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
+    value.and_then(|value| value.parse().ok()).unwrap_or(0)
+}
+
+/// Returns the resident bytes that the allocator has freed, and that the kernel takes back before it kills a process.
+/// It walks the page tables, which takes long without huge pages.
+pub(crate) fn read_reclaimable_bytes() -> u64 {
+    parse_field(&fs::read_to_string("/proc/self/smaps_rollup").unwrap_or_default(), "LazyFree:") << 10
+}
+
 /// Returns the limit with the fewest unused bytes.
-pub(crate) fn read_memory_limit() -> MemoryLimit {
+pub(crate) fn read_memory_limit(reclaimable_bytes: u64) -> MemoryLimit {
     let [status, memberships] =
         ["/proc/self/status", "/proc/self/cgroup"].map(|path| fs::read_to_string(path).unwrap_or_default());
-    let parse_bytes = |field: &str| {
-        let value = status.lines().find_map(|line| line.strip_prefix(field))?;
-        Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-    };
     let system = rustix::system::sysinfo();
+    let [resident_bytes, data_bytes, mapped_bytes] = compute_used_bytes(&status, reclaimable_bytes);
     let limits = [
-        ("the machine", Some(system.totalram * u64::from(system.mem_unit)), "VmRSS:"),
-        ("the control group", read_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships), "VmRSS:"),
-        ("RLIMIT_DATA", getrlimit(Resource::Data).current, "VmData:"),
-        ("RLIMIT_AS", getrlimit(Resource::As).current, "VmSize:"),
+        ("the machine", Some(system.totalram * u64::from(system.mem_unit)), resident_bytes),
+        ("the control group", read_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships), resident_bytes),
+        ("RLIMIT_DATA", getrlimit(Resource::Data).current, data_bytes),
+        ("RLIMIT_AS", getrlimit(Resource::As).current, mapped_bytes),
     ];
-    let limits = limits.into_iter().filter_map(|(source, limit_bytes, field)| {
-        Some(MemoryLimit { source, limit_bytes: limit_bytes?, used_bytes: parse_bytes(field).unwrap_or(0) })
+    let limits = limits.into_iter().filter_map(|(source, limit_bytes, used_bytes)| {
+        Some(MemoryLimit { source, limit_bytes: limit_bytes?, used_bytes })
     });
     limits.min_by_key(|it| it.limit_bytes.saturating_sub(it.used_bytes)).expect("the machine has a limit")
+}
+
+/// Returns what counts toward a limit on resident memory, on data and on the address space. `VmData` has the arenas
+/// that the allocator has reserved, which later allocations can still use, so only its resident part and stacks count.
+fn compute_used_bytes(status: &str, reclaimable_bytes: u64) -> [u64; 3] {
+    let parse_bytes = |field| parse_field(status, field) << 10;
+    let data_bytes = parse_bytes("RssAnon:").saturating_sub(reclaimable_bytes)
+        + parse_field(status, "Threads:") * THREAD_STACK_BYTES;
+    let other_bytes = parse_bytes("VmSize:").saturating_sub(parse_bytes("VmData:"));
+    [parse_bytes("VmRSS:").saturating_sub(reclaimable_bytes), data_bytes, data_bytes + other_bytes]
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reserved_and_freed_memory_counts_as_unused() {
+        let status = "VmSize:\t 1331200 kB\nVmRSS:\t 256000 kB\nRssAnon:\t 204800 kB\nVmData:\t 1126400 kB\nThreads:\t25\n";
+        assert_eq!(compute_used_bytes(status, 150 << 20).map(|bytes| bytes >> 20), [100, 100, 300]);
+    }
 
     #[test]
     fn lowest_limit_of_a_control_group_and_its_ancestors_applies() {

@@ -40,12 +40,12 @@ const MAX_UNBOUNDED_READ_DEBT: Duration = Duration::from_secs(4);
 
 /// Builds the runtime on which `RpcServer` should run.
 pub fn build_runtime(thread_count: usize) -> io::Result<Runtime> {
-    tokio::runtime::Builder::new_multi_thread()
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder
         .worker_threads(thread_count)
         .thread_name("rpc")
-        .max_io_events_per_tick(MAX_SOCKET_EVENTS_PER_POLL)
-        .enable_all()
-        .build()
+        .max_io_events_per_tick(MAX_SOCKET_EVENTS_PER_POLL);
+    jonquil_dial::build_runtime(&mut builder)
 }
 
 /// The time for which a task has run since it last yielded.

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::descriptors::DescriptorBudget;
 use crate::memory::ByteLimit;
 use crate::shares::ClientShares;
 
@@ -22,8 +23,6 @@ use crate::shares::ClientShares;
 const BURST_DURATION: Duration = Duration::from_secs(1);
 /// The retry hint of a refused connection or subscription. The HTTP calls that wait for a commit end within it.
 const CAPACITY_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// File descriptors that clients cannot take from the storage and the peers.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 
 /// The `[rpc.limits]` section. `None` selects the default of the node's role.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -234,26 +233,8 @@ fn get_client_key(address: IpAddr) -> IpAddr {
     }
 }
 
-fn read_descriptor_limit() -> u64 {
-    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
-}
-
-/// Returns the file descriptors that admitted RPC connections cannot take.
-pub fn count_reserved_descriptors() -> usize {
-    RESERVED_DESCRIPTOR_COUNT.min(read_descriptor_limit().div_ceil(2)) as usize
-}
-
-fn fit_descriptor_limit(max_connections: u32) -> u32 {
-    let limit = read_descriptor_limit();
-    let available_count = limit - count_reserved_descriptors() as u64;
-    if available_count < max_connections.into() {
-        tracing::info!(limit, available_count, "the open-file limit reduces rpc.limits.max_connections");
-    }
-    available_count.min(max_connections.into()) as u32
-}
-
 impl QuotaTable {
-    pub fn new(limits: &RpcLimits, is_validator: bool) -> Self {
+    pub fn new(limits: &RpcLimits, is_validator: bool, descriptors: DescriptorBudget) -> Self {
         let default = if is_validator { VALIDATOR_ALLOWANCE } else { FOLLOWER_ALLOWANCE };
         let select_limit = |setting: Option<NonZeroU32>, default| setting.map_or(default, NonZeroU32::get);
         Self {
@@ -271,7 +252,7 @@ impl QuotaTable {
             exempt_addresses: limits.exempt_addresses.iter().map(IpAddr::to_canonical).collect(),
             connections: CountLimit::new(
                 "max_connections",
-                fit_descriptor_limit(limits.max_connections.get()),
+                descriptors.fit_connections(limits.max_connections.get()),
             ),
             clients: Mutex::default(),
             counters: Arc::default(),
@@ -365,7 +346,8 @@ mod tests {
     #[test]
     fn a_validator_admits_a_load_generator_and_a_follower_does_not() {
         for is_validator in [true, false] {
-            let quota = QuotaTable::new(&RpcLimits::default(), is_validator).get_quota([192, 0, 2, 1].into());
+            let quota = QuotaTable::new(&RpcLimits::default(), is_validator, DescriptorBudget::read_limit(0))
+                .get_quota([192, 0, 2, 1].into());
             assert_eq!(quota.charge_transactions(150_000).is_ok(), is_validator);
         }
     }
@@ -373,7 +355,7 @@ mod tests {
     #[test]
     fn a_follower_grants_extra_connections_only_while_half_of_all_are_free() {
         let limits = RpcLimits { max_connections: NonZeroU32::new(400).unwrap(), ..RpcLimits::default() };
-        let table = QuotaTable::new(&limits, false);
+        let table = QuotaTable::new(&limits, false, DescriptorBudget::read_limit(0));
         let permits = [1, 2, 3].map(|host| {
             Vec::from_iter(std::iter::from_fn(|| table.add_connection([192, 0, 2, host].into()).ok()))
         });
@@ -382,7 +364,7 @@ mod tests {
 
     #[test]
     fn addresses_of_one_host_share_a_quota_and_idle_clients_are_evicted() {
-        let table = QuotaTable::new(&RpcLimits::default(), false);
+        let table = QuotaTable::new(&RpcLimits::default(), false, DescriptorBudget::read_limit(0));
         let get_quota = |text: &str| table.get_quota(text.parse().unwrap());
         assert!(Arc::ptr_eq(&get_quota("2001:db8::1"), &get_quota("2001:db8::2")));
         assert!(!Arc::ptr_eq(&get_quota("2001:db8::1"), &get_quota("2001:db8:0:1::1")));

@@ -9,6 +9,7 @@ use jonquil_types::{Block, Counters, NodePhase};
 use parking_lot::Mutex;
 
 use crate::blocks::BlockStore;
+use crate::descriptors::DescriptorBudget;
 use crate::idle_streams::IdleStreams;
 use crate::index::TransactionIndex;
 use crate::memory::MemoryPool;
@@ -35,6 +36,7 @@ pub struct Service {
     pub telemetry: Telemetry,
     activity: Mutex<ActivityWindow>,
     pub quotas: QuotaTable,
+    pub descriptors: DescriptorBudget,
     pub memory: Arc<MemoryPool>,
 }
 
@@ -50,6 +52,9 @@ impl Service {
             config.limits.max_buffered_bytes.get(),
             config.limits.client_buffered_bytes.get(),
         );
+        let is_validator = config.validator_index.is_some();
+        let validator_count = backend.get_validator_history().get_latest().validators.len();
+        let descriptors = DescriptorBudget::read_limit(if is_validator { validator_count } else { 0 });
         Self {
             state: StateReader::new(backend.clone(), tip.clone(), config.block_interval),
             submissions: Submissions::new(backend.clone(), tip.clone(), blocks.clone()),
@@ -57,7 +62,8 @@ impl Service {
             idle_streams: IdleStreams::default(),
             telemetry: Telemetry::new(backend.clone(), blocks.clone(), config),
             activity: Mutex::default(),
-            quotas: QuotaTable::new(&config.limits, config.validator_index.is_some()),
+            quotas: QuotaTable::new(&config.limits, is_validator, descriptors),
+            descriptors,
             genesis_interval: config.block_interval,
             backend,
             tip,

@@ -174,7 +174,9 @@ impl MonitoringServer {
         });
         let stop_signal = monitor.resources.clone().start_sampling(home.get_data_directory())?;
         let section = &home.config.monitoring;
-        let runtime = section.listen_address.map(|address| serve_monitor(address, &monitor)).transpose()?;
+        let peer_count = if home.config.follower.is_none() { home.genesis.validators.len() } else { 0 };
+        let runtime =
+            section.listen_address.map(|address| serve_monitor(address, &monitor, peer_count)).transpose()?;
         Ok(Self {
             monitor,
             shutdown_delay: section.shutdown_delay,
@@ -193,10 +195,10 @@ impl MonitoringServer {
     }
 }
 
-fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>) -> Result<Runtime> {
+fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>, peer_count: usize) -> Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime =
-        builder.worker_threads(1).max_blocking_threads(2).thread_name("monitoring").enable_all().build()?;
+    builder.worker_threads(1).max_blocking_threads(2).thread_name("monitoring");
+    let runtime = jonquil_dial::build_runtime(&mut builder)?;
     let listener = runtime
         .block_on(TcpListener::bind(address))
         .with_context(|| format!("cannot listen on monitoring.listen_address {address}"))?;
@@ -210,7 +212,8 @@ fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>) -> Result<Runtime>
         .route("/healthz", route_check(Health::check_serving))
         .route("/readyz", route_check(Health::check_readiness))
         .with_state(monitor.clone());
-    runtime.spawn(accept_connections(listener, router));
+    let max_count = jonquil_rpc::DescriptorBudget::read_limit(peer_count).reserved_count / DESCRIPTOR_DIVISOR;
+    runtime.spawn(accept_connections(listener, router, max_count.clamp(1, MAX_CONNECTIONS)));
     Ok(runtime)
 }
 
@@ -222,9 +225,8 @@ fn route_check(check: fn(&Health) -> Result<(), String>) -> MethodRouter<Arc<Mon
     get(answer).options(answer)
 }
 
-async fn accept_connections(listener: TcpListener, router: Router) {
+async fn accept_connections(listener: TcpListener, router: Router, max_count: usize) {
     let mut tasks: VecDeque<JoinHandle<_>> = VecDeque::new();
-    let max_count = MAX_CONNECTIONS.min(jonquil_rpc::count_reserved_descriptors() / DESCRIPTOR_DIVISOR);
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;

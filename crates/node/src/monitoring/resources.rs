@@ -10,9 +10,12 @@ use std::time::{Duration, Instant};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::memory_limit::{MemoryLimit, read_memory_limit};
+use crate::memory_limit::{MemoryLimit, read_memory_limit, read_reclaimable_bytes};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The walks of the page tables take the inverse of this share of the time, within `MAX_WALK_INTERVAL`.
+const WALK_TIME_DIVISOR: u32 = 500;
+const MAX_WALK_INTERVAL: Duration = Duration::from_secs(30);
 const MIN_FORECAST_WINDOW: Duration = Duration::from_secs(60);
 const MAX_FORECAST_WINDOW: Duration = Duration::from_secs(3600);
 /// A warning needs a disk that is full within this multiple of the observed window: 7 days for the longest. The first
@@ -66,15 +69,22 @@ impl ResourceMetrics {
         let (stop_signal, receiver) = mpsc::channel();
         let mut sampler = ResourceSampler { metrics: self, ..ResourceSampler::default() };
         let (mut delay, mut next_warning_times) = (Duration::ZERO, [Instant::now(); 3]);
+        let (mut reclaimable_bytes, mut next_walk_at) = (0, Instant::now());
         std::thread::Builder::new().name("resources".into()).spawn(move || {
             while receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+                let started_at = Instant::now();
+                if started_at >= next_walk_at {
+                    reclaimable_bytes = read_reclaimable_bytes();
+                    next_walk_at =
+                        started_at + (started_at.elapsed() * WALK_TIME_DIVISOR).min(MAX_WALK_INTERVAL);
+                }
                 let (now, volume) = (Instant::now(), rustix::fs::statvfs(&data_directory).ok());
                 // A file system without a limit reports 0 inodes.
                 let free_inodes = volume.as_ref().filter(|it| it.f_files > 0).map(|it| it.f_favail);
                 let warnings = [
                     free_inodes.and_then(|count| sampler.record_inodes(now, count)),
                     volume.and_then(|it| sampler.record_disk(now, it.f_bavail.saturating_mul(it.f_frsize))),
-                    sampler.record_memory(read_memory_limit()),
+                    sampler.record_memory(read_memory_limit(reclaimable_bytes)),
                 ];
                 for (warning, next_time) in warnings.into_iter().zip(&mut next_warning_times) {
                     if let Some(warning) = warning.filter(|_| now >= *next_time) {

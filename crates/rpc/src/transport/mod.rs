@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::drain::Drain;
 use crate::connection::Connection;
 use crate::limits::{REFUSED_CONNECTION_DIVISOR, TRANSFER_TIMEOUT};
-use crate::quota::{ConnectionPermit, count_reserved_descriptors};
+use crate::quota::ConnectionPermit;
 use crate::request::CallError;
 use crate::service::Service;
 
@@ -33,9 +33,9 @@ use crate::service::Service;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The subscribers of a failed node all connect at once.
 pub const LISTEN_BACKLOG: u32 = 4096;
-/// Time between TCP keepalive probes. A connection whose client has vanished must not count against its
-/// address forever.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+/// An idle connection is probed after this time, and then at `KEEPALIVE_INTERVAL` until `TRANSFER_TIMEOUT` has passed.
+const KEEPALIVE_DELAY: Duration = Duration::from_secs(10);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// Input is discarded for this long after the last write. To close a socket with unread input resets the
 /// connection, which may discard the response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,8 +53,11 @@ fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     // lack the option.
     #[cfg(target_os = "linux")]
     let _ = socket.set_tcp_notsent_lowat(128 << 10);
+    // A vanished client must not keep the quota of its address, and no keepalive runs while data is unacknowledged.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(TRANSFER_TIMEOUT))?;
     socket.set_tcp_keepalive(
-        &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
+        &TcpKeepalive::new().with_time(KEEPALIVE_DELAY).with_interval(KEEPALIVE_INTERVAL),
     )?;
     stream.set_nodelay(true)
 }
@@ -124,7 +127,8 @@ impl Acceptor {
 
 /// Never returns, but closes `listener` when `drain` begins. Dropping the future closes every connection.
 pub async fn accept_connections(listener: TcpListener, service: Arc<Service>, drain: Drain) {
-    let refusal_permits = Arc::new(Semaphore::new(count_reserved_descriptors() / REFUSED_CONNECTION_DIVISOR));
+    let refusal_permits =
+        Arc::new(Semaphore::new(service.descriptors.reserved_count / REFUSED_CONNECTION_DIVISOR));
     let acceptor = Acceptor { service, refusal_permits };
     let stop_signal = CancellationToken::new();
     let _stop_guard = stop_signal.clone().drop_guard();
