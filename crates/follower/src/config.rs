@@ -24,8 +24,8 @@ pub struct FeedConfig {
     pub max_connections: NonZeroU16,
     /// If it is not empty, connections from other addresses are closed at once.
     pub allowed_addresses: Vec<IpAddr>,
-    /// Limit on the requested blocks and snapshot chunks of all followers together.
-    pub sync_bytes_per_second: NonZeroU64,
+    /// Limit on what all followers together request beyond the chain's own rate for each. `None` follows the cores.
+    pub sync_bytes_per_second: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ impl Default for FeedConfig {
             listen_address: None,
             max_connections: const { NonZeroU16::new(16).unwrap() },
             allowed_addresses: Vec::new(),
-            sync_bytes_per_second: const { NonZeroU64::new(48_000_000).unwrap() },
+            sync_bytes_per_second: None,
         }
     }
 }

@@ -133,6 +133,12 @@ const OBSOLETE_ENGINE_KEYS: [(&str, &str, Option<bool>); 5] = [
     ("propagation", "skip_fragment_broadcast", Some(false)),
 ];
 
+/// Returns the bytes per second that this node serves to validators that catch up, and by default to followers that do.
+/// A core commits at most about 17 MB/s, so this is twice the rate of a chain of such nodes.
+pub(crate) fn compute_sync_rate() -> u64 {
+    (count_cores() as u64 * 32_000_000).max(48_000_000)
+}
+
 fn find_table<'a, 'text>(parent: &'a mut DeTable<'text>, key: &str) -> Option<&'a mut DeTable<'text>> {
     match parent.get_mut(key)?.get_mut() {
         DeValue::Table(table) => Some(table),

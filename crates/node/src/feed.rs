@@ -11,6 +11,7 @@ use tokio::runtime::Runtime;
 
 use crate::Home;
 use crate::backend::NodeBackend;
+use crate::config::compute_sync_rate;
 use crate::threads::{ThreadPriority, set_thread_priority};
 
 /// The feed of one node, and the thread on which all of its connections run.
@@ -33,8 +34,13 @@ impl FeedService {
         builder.worker_threads(1).thread_name("feed").on_thread_start(move || set_thread_priority(priority));
         let runtime = jonquil_dial::build_runtime(&mut builder).context("cannot start the feed thread")?;
         let publisher = Publisher::new(tip.cloned());
-        let server =
-            FeedServer::new(home.config.feed.clone(), verifier, publisher.clone(), worker.create_copy());
+        let server = FeedServer::new(
+            home.config.feed.clone(),
+            compute_sync_rate(),
+            verifier,
+            publisher.clone(),
+            worker.create_copy(),
+        );
         Ok(Self { publisher, server: Arc::new(server), runtime })
     }
 

@@ -28,7 +28,7 @@ use jonquil_workers::{
 
 use crate::ResponseFilter;
 use crate::block_verifier::BlockVerifier;
-use crate::config::count_cores;
+use crate::config::{compute_sync_rate, count_cores};
 use crate::engine_thread::queue_message;
 use crate::inbox::{Inbox, Input, Lane};
 use crate::monitoring::{Monitor, set_slow_fsync_handler};
@@ -47,7 +47,7 @@ const MAX_QUEUED_SMALL_JOBS: usize = 1024;
 pub const MAX_EXECUTION_HELPERS: usize = 3;
 /// The execution thread waits for a full queue, which is drained between any two chunks.
 const MAX_QUEUED_CHECKPOINTS: usize = 4;
-/// Limit on the responses of one serving thread to all peers together, so that requests cannot fill the uplink.
+/// Limit on the pages for all peers together, so that requests cannot fill the uplink.
 const MAX_SERVED_BYTES_PER_SECOND: f64 = 48e6;
 
 pub(crate) type VerificationQueue = Sender<(TransactionSource, Vec<Transaction>)>;
@@ -234,7 +234,7 @@ pub(crate) fn spawn_workers(
             worker,
             &requests,
             sync_port,
-            MAX_SERVED_BYTES_PER_SECOND,
+            compute_sync_rate() as f64,
             (&store, &new_evidence),
             Some(&page_queue),
             heartbeat,

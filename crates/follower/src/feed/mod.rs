@@ -1,5 +1,6 @@
 //! The upstream end of the feed, on validators and followers alike.
 
+mod budget;
 mod pages;
 mod publisher;
 mod server;

@@ -2,6 +2,7 @@
 //! thread, and costs the same with any number of followers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use jonquil_engine::ExecutionJob;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{Block, BlockId, Certificate, CertifiedBlock, Height, encode_value};
 use parking_lot::Mutex;
-use tokio::sync::broadcast;
+use tokio::sync::{broadcast, watch};
 
 use crate::wire::Reply;
 
@@ -24,6 +25,8 @@ const MAX_BODIES_PER_HEIGHT: usize = 3;
 pub struct Publisher {
     sender: broadcast::Sender<Arc<Publication>>,
     recent: Arc<Mutex<RecentBlocks>>,
+    /// The last committed blocks, as a range of the encoded bytes of all that were published.
+    recent_bytes: watch::Sender<Range<u64>>,
 }
 
 #[derive(Default)]
@@ -63,13 +66,19 @@ impl Publication {
     }
 }
 
+fn estimate_encoded_size(CertifiedBlock { block, certificate }: &CertifiedBlock) -> u64 {
+    let header = block.get_header();
+    u64::from(header.body_bytes) + borsh::object_length(&(header, certificate)).unwrap_or(0) as u64
+}
+
 impl Publisher {
     /// `tip` is the newest committed block, if any.
     pub fn new(tip: Option<CertifiedBlock>) -> Self {
         let tip_certificate = tip.as_ref().map(|tip| tip.certificate.clone());
         let recent =
             RecentBlocks { committed: tip.into_iter().collect(), tip_certificate, ..RecentBlocks::default() };
-        Self { sender: broadcast::Sender::new(MAX_QUEUED_PUBLICATIONS), recent: Arc::new(recent.into()) }
+        let sender = broadcast::Sender::new(MAX_QUEUED_PUBLICATIONS);
+        Self { sender, recent: Arc::new(recent.into()), recent_bytes: watch::Sender::new(0..0) }
     }
 
     /// Call it before `job` is performed, so that followers work in parallel with this node.
@@ -91,6 +100,11 @@ impl Publisher {
                 }
                 recent.committed.push_back(certified.clone());
                 recent.tip_certificate = Some(certified.certificate.clone());
+                let recent_size: u64 = recent.committed.iter().map(estimate_encoded_size).sum();
+                self.recent_bytes.send_modify(|bytes| {
+                    let end = bytes.end + estimate_encoded_size(certified);
+                    *bytes = end.saturating_sub(recent_size)..end;
+                });
                 Subject::Commit(certified.clone())
             }
             ExecutionJob::BeginRestore(manifest) => {
@@ -120,6 +134,14 @@ impl Publisher {
     ) -> (Option<Certificate>, broadcast::Receiver<Arc<Publication>>) {
         let recent = self.recent.lock();
         (recent.tip_certificate.clone(), self.sender.subscribe())
+    }
+
+    pub(crate) fn watch_recent_bytes(&self) -> watch::Receiver<Range<u64>> {
+        self.recent_bytes.subscribe()
+    }
+
+    pub(crate) fn get_tip_height(&self) -> Height {
+        self.recent.lock().tip_certificate.as_ref().map_or(Height(0), |certificate| certificate.vote.height)
     }
 
     pub(crate) fn find_block(&self, height: Height) -> Option<CertifiedBlock> {

@@ -1,5 +1,6 @@
 //! Serves followers. Each connection has bounded queues, and one that is full stops only its own socket.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -12,6 +13,7 @@ use jonquil_dial::{InboundTasks, bind_listener};
 use jonquil_engine::{MAX_PENDING_SYNC_REQUESTS, SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
 use jonquil_submission::ClientId;
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::metrics::FeedMetrics;
 use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
 use jonquil_workers::{ArchivedPageServer, ServingWorker};
@@ -19,6 +21,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, interval, sleep};
 
+use super::budget::{Allowance, Claim, SharedBudget};
 use super::pages::send_page_fragments;
 use super::{Publisher, Subject};
 use crate::wire::{
@@ -31,14 +34,10 @@ use crate::{FeedConfig, ReadBarrier, ReadProbe, ReadProof, Upstreams};
 const MAX_QUEUED_REQUESTS: usize = 256;
 /// Transactions in one request. More close the connection.
 const MAX_BATCH_TRANSACTIONS: usize = 2048;
-/// Charged to the sync limit on top of each response, so that the limit also bounds the disk reads.
-const RESPONSE_OVERHEAD_BYTES: usize = 8 << 10;
-/// At a low limit the overhead shrinks to allow this many small responses, which outpaces the shortest block interval.
-const MIN_RESPONSES_PER_SECOND: u64 = 4000;
-/// Sync responses are sent without a pause until they are this far ahead of the limit.
-const SYNC_BURST: Duration = Duration::from_millis(50);
-/// The turn of a follower at the sync limit ends with the response that takes it to this cost.
-const MAX_TURN_BYTES: usize = 256 << 10;
+/// A follower that requests a block this far below the tip, or a chunk, could not execute a pushed body. It gets none
+/// for `PUSH_PAUSE`, or until it requests a later block.
+const MAX_PUSH_LAG: u64 = 2 * MAX_HEIGHT_WINDOW;
+const PUSH_PAUSE: Duration = Duration::from_secs(1);
 /// Requests that are read from one connection per second, after a burst of one second's worth.
 const MAX_REQUESTS_PER_SECOND: u32 = 10_000;
 /// Transaction bytes that are read from one connection per second, after the same burst.
@@ -60,8 +59,9 @@ pub struct FeedServer {
     publisher: Publisher,
     /// Set on a follower.
     upstreams: OnceLock<Arc<Upstreams>>,
-    /// The lock is fair, and a connection has one turn at it, so followers take turns.
-    sync_budget: Arc<Mutex<TokenBucket<Instant>>>,
+    sync_budget: Arc<SharedBudget>,
+    /// Those of the connection slots that have been used and are free.
+    free_allowances: parking_lot::Mutex<VecDeque<Arc<Mutex<Allowance>>>>,
     worker: parking_lot::Mutex<ServingWorker>,
     archived_pages: ArchivedPageServer,
     connection_permits: Arc<Semaphore>,
@@ -69,6 +69,17 @@ pub struct FeedServer {
     sent_bytes: AtomicU64,
     /// Tells `worker` the connections apart.
     next_peer_id: AtomicU64,
+}
+
+struct ConnectionSlot {
+    server: Arc<FeedServer>,
+    allowance: Arc<Mutex<Allowance>>,
+}
+
+/// Whether a connection gets the bodies of new blocks.
+struct BodyPushes {
+    is_enabled: AtomicBool,
+    resumes_at: parking_lot::Mutex<Instant>,
 }
 
 /// A batch that the backend is deciding.
@@ -83,19 +94,24 @@ struct SyncQueues {
 }
 
 impl FeedServer {
+    /// `default_bytes_per_second` applies if `config` has no `sync_bytes_per_second`.
     pub fn new(
         config: FeedConfig,
+        default_bytes_per_second: u64,
         verifier: Arc<Verifier>,
         publisher: Publisher,
         worker: ServingWorker,
     ) -> Self {
         Self {
             connection_permits: Arc::new(Semaphore::new(config.max_connections.get().into())),
+            sync_budget: SharedBudget::new(
+                config.sync_bytes_per_second.map_or(default_bytes_per_second, u64::from),
+            ),
+            free_allowances: Default::default(),
             config,
             verifier,
             publisher,
             upstreams: OnceLock::new(),
-            sync_budget: Mutex::new(TokenBucket::new(Instant::now())).into(),
             archived_pages: worker.get_archived_pages().clone(),
             worker: worker.into(),
             refused_connection_count: 0.into(),
@@ -192,15 +208,18 @@ impl FeedServer {
         let (proof_sender, proofs) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let request_proof = |probe| barrier.request_proof(probe, &proof_sender);
         let (frame_sender, frames) = mpsc::channel(1);
-        let pushes_bodies = AtomicBool::new(false);
+        let pushes = BodyPushes { is_enabled: false.into(), resumes_at: Instant::now().into() };
+        let create_allowance = || Arc::new(Allowance::new(self.publisher.watch_recent_bytes()).into());
+        let allowance = self.free_allowances.lock().pop_front().unwrap_or_else(create_allowance);
+        let slot = ConnectionSlot { server: self.clone(), allowance };
         tokio::select! {
-            result = read_requests(reader, backend, &pushes_bodies, sync_queues, admission_sender, request_proof) => result,
+            result = read_requests(reader, backend, &self.publisher, &pushes, sync_queues, admission_sender, request_proof) => result,
             result = answer_read_probes(proofs, frame_sender.clone()) => result,
-            result = self.answer_sync_requests(sync_requests, frame_sender.clone()) => result,
-            result = self.answer_sync_requests(page_requests, page_sender) => result,
+            result = self.answer_sync_requests(sync_requests, frame_sender.clone(), &slot.allowance) => result,
+            result = self.answer_sync_requests(page_requests, page_sender, &slot.allowance) => result,
             result = send_page_fragments(pages, counts, frame_sender.clone()) => result,
             result = answer_submissions(admissions, frame_sender) => result,
-            result = self.write_replies(writer, backend, &pushes_bodies, frames) => result,
+            result = self.write_replies(writer, backend, &pushes, frames) => result,
         }
     }
 
@@ -208,30 +227,40 @@ impl FeedServer {
         self: &Arc<Self>,
         mut requests: mpsc::Receiver<SyncRequest>,
         frames: mpsc::Sender<Bytes>,
+        allowance: &Arc<Mutex<Allowance>>,
     ) -> Result<()> {
         let peer_id = self.next_peer_id.fetch_add(1, Relaxed);
-        let rate = self.config.sync_bytes_per_second.get();
-        let mut queue = Vec::new();
+        let (mut queue, mut last_turn_at) = (Vec::new(), Instant::now());
         while !queue.is_empty() || requests.recv_many(&mut queue, MAX_PENDING_SYNC_REQUESTS).await > 0 {
             // Awaited first, so that a follower that does not read is not charged for further responses.
             drop(frames.reserve().await?);
-            let local_count = queue.iter().take_while(|it| !self.archived_pages.needs_archive(**it)).count();
-            if local_count == 0 {
-                if let Some(frame) = self.read_from_archive(queue[0]).await? {
+            let lag = get_request_lag(queue[0], &self.publisher);
+            let claim = Claim { queue_id: peer_id, lag: lag.unwrap_or(u64::MAX), last_turn_at };
+            let mut count = queue.iter().take_while(|it| !self.archived_pages.needs_archive(**it)).count();
+            if count == 0 {
+                if let Some(frame) = self.read_from_archive(queue[0], claim).await? {
+                    last_turn_at = Instant::now();
                     queue.remove(0);
                     frames.send(frame).await?;
                 }
                 continue;
             }
-            let server = self.clone();
-            let encode_response = move |request| {
-                let frame = server.encode_response(peer_id, request);
-                let cost_bytes = server.worker.lock().take_cost_bytes(frame.len());
-                (frame, cost_bytes + compute_overhead_bytes(rate))
+            let payer = tokio::select! {
+                biased;
+                payer = Allowance::wait_for_credit(allowance), if lag.is_some() => {
+                    let is_catch_up = |request: &&_| get_request_lag(**request, &self.publisher).is_some();
+                    count = queue[..count].iter().take_while(is_catch_up).count();
+                    payer?
+                }
+                payer = self.sync_budget.wait_for_turn(claim) => {
+                    last_turn_at = Instant::now();
+                    payer?
+                }
             };
-            let responses =
-                run_charged_reads(&self.sync_budget, rate, queue[..local_count].to_vec(), encode_response)
-                    .await?;
+            let server = self.clone();
+            let responses = payer
+                .run_turn(queue[..count].to_vec(), move |it| server.encode_response(peer_id, it))
+                .await?;
             queue.drain(..responses.len());
             for frame in responses {
                 frames.send(frame).await?;
@@ -241,19 +270,21 @@ impl FeedServer {
     }
 
     /// Takes its turn at the budget only after the read, so that a slow archive delays no other follower.
-    async fn read_from_archive(&self, request: SyncRequest) -> Result<Option<Bytes>> {
-        let (pages, rate) = (self.archived_pages.clone(), self.config.sync_bytes_per_second.get());
+    async fn read_from_archive(&self, request: SyncRequest, claim: Claim) -> Result<Option<Bytes>> {
+        let pages = self.archived_pages.clone();
         let read_frame = move || {
             let (response, page_bytes) = pages.handle_feed_request(request)?;
             let frame = Bytes::from(encode_value(&Reply::Sync(response)));
-            let cost_bytes = page_bytes.max(frame.len()) + compute_overhead_bytes(rate);
+            let cost_bytes = page_bytes.max(frame.len());
             Some((frame, cost_bytes))
         };
         let Some(response) = tokio::task::spawn_blocking(read_frame).await? else { return Ok(None) };
-        Ok(run_charged_reads(&self.sync_budget, rate, vec![request], move |_| response.clone()).await?.pop())
+        let payer = self.sync_budget.wait_for_turn(claim).await?;
+        Ok(payer.run_turn(vec![request], move |_| response.clone()).await?.pop())
     }
 
-    fn encode_response(&self, peer_id: u64, request: SyncRequest) -> Bytes {
+    /// Also returns the cost of the response in bytes. Blocks the thread.
+    fn encode_response(&self, peer_id: u64, request: SyncRequest) -> (Bytes, usize) {
         // The disk receives a block, and the change in it, only after the block is published.
         let from_memory = match request {
             SyncRequest::Block(height) => self.publisher.find_block(height).map(SyncResponse::Block),
@@ -269,16 +300,21 @@ impl FeedServer {
             | SyncRequest::Page { .. }
             | SyncRequest::BlockPage { .. } => None,
         };
-        let response =
-            from_memory.unwrap_or_else(|| self.worker.lock().handle_peer_request(peer_id, request));
-        encode_value(&Reply::Sync(response)).into()
+        let read_response = || {
+            let mut worker = self.worker.lock();
+            (worker.handle_peer_request(peer_id, request), worker.take_cost_bytes(0))
+        };
+        let (response, read_bytes) = from_memory.map_or_else(read_response, |response| (response, 0));
+        let frame = Bytes::from(encode_value(&Reply::Sync(response)));
+        let cost_bytes = read_bytes.max(frame.len());
+        (frame, cost_bytes)
     }
 
     async fn write_replies(
         &self,
         mut writer: FrameWriter,
         backend: &dyn Backend,
-        pushes_bodies: &AtomicBool,
+        pushes: &BodyPushes,
         mut frames: mpsc::Receiver<Bytes>,
     ) -> Result<()> {
         let (tip, mut publications) = self.publisher.create_push_receiver();
@@ -292,9 +328,7 @@ impl FeedServer {
         loop {
             let frame = tokio::select! {
                 publication = publications.recv() => match publication {
-                    Ok(item) if !matches!(item.subject, Subject::Body(_)) || pushes_bodies.load(Relaxed) => {
-                        item.get_frame()
-                    }
+                    Ok(item) if !matches!(item.subject, Subject::Body(_)) || pushes.is_active() => item.get_frame(),
                     Ok(_) => continue,
                     // The skipped publications may include the newest certificate, which nothing repeats.
                     Err(_) => {
@@ -337,45 +371,32 @@ impl FeedServer {
     }
 }
 
-fn compute_overhead_bytes(rate: u64) -> usize {
-    (RESPONSE_OVERHEAD_BYTES as u64).min(rate.div_ceil(MIN_RESPONSES_PER_SECOND)) as usize
+/// Returns by how many blocks the sender of `request` is behind, if the request is part of a catch-up.
+fn get_request_lag(request: SyncRequest, publisher: &Publisher) -> Option<u64> {
+    match request {
+        SyncRequest::Block(height) => Some(publisher.get_tip_height().0.saturating_sub(height.0)),
+        SyncRequest::Chunk { .. } => Some(u64::MAX),
+        _ => None,
+    }
 }
 
-/// One turn at `budget`: returns the responses to the first of `requests` and to those that follow within
-/// `MAX_TURN_BYTES` and `rate`. `read` may block, and also returns its cost in bytes. Once it has started, the turn
-/// holds and charges the budget even if its connection closes.
-///
-/// A turn waits twice for the scheduler, so on busy cores one per request would limit all followers together to a few
-/// dozen blocks a second.
-async fn run_charged_reads(
-    budget: &Arc<Mutex<TokenBucket<Instant>>>,
-    rate: u64,
-    requests: Vec<SyncRequest>,
-    read: impl Fn(SyncRequest) -> (Bytes, usize) + Send + 'static,
-) -> Result<Vec<Bytes>> {
-    let mut budget = budget.clone().lock_owned().await;
-    if let Some(pause) = budget.get_debt(Instant::now()).checked_sub(SYNC_BURST) {
-        sleep(pause).await;
+impl BodyPushes {
+    fn is_active(&self) -> bool {
+        self.is_enabled.load(Relaxed) && *self.resumes_at.lock() <= Instant::now()
     }
-    let task = tokio::task::spawn_blocking(move || {
-        let (mut frames, mut turn_bytes) = (Vec::new(), 0);
-        for (frame, cost_bytes) in requests.into_iter().map(read) {
-            frames.push(frame);
-            turn_bytes += cost_bytes;
-            budget.add_bytes(cost_bytes, rate, Instant::now());
-            if turn_bytes >= MAX_TURN_BYTES || budget.get_debt(Instant::now()) > SYNC_BURST {
-                break;
-            }
-        }
-        frames
-    });
-    Ok(task.await?)
+}
+
+impl Drop for ConnectionSlot {
+    fn drop(&mut self) {
+        self.server.free_allowances.lock().push_back(self.allowance.clone());
+    }
 }
 
 async fn read_requests(
     mut reader: FrameReader,
     backend: &dyn Backend,
-    pushes_bodies: &AtomicBool,
+    publisher: &Publisher,
+    pushes: &BodyPushes,
     sync_queues: SyncQueues,
     admissions: mpsc::Sender<PendingAdmission>,
     request_proof: impl Fn(ReadProbe),
@@ -385,7 +406,7 @@ async fn read_requests(
     loop {
         match reader.read_message().await? {
             Request::Heartbeat => {}
-            Request::PushBodies(is_enabled) => pushes_bodies.store(is_enabled, Relaxed),
+            Request::PushBodies(is_enabled) => pushes.is_enabled.store(is_enabled, Relaxed),
             Request::ReadProbe(probe) => {
                 budget.add_cost(READ_PROBE_COST, Instant::now());
                 request_proof(probe);
@@ -393,7 +414,12 @@ async fn read_requests(
             Request::Sync(request) if is_page_request(&request) => {
                 sync_queues.page_requests.send(request).await?
             }
-            Request::Sync(request) => sync_queues.requests.send(request).await?,
+            Request::Sync(request) => {
+                if let Some(lag) = get_request_lag(request, publisher) {
+                    *pushes.resumes_at.lock() = Instant::now() + PUSH_PAUSE * u32::from(lag > MAX_PUSH_LAG);
+                }
+                sync_queues.requests.send(request).await?
+            }
             Request::AcknowledgeFragments(count) => _ = sync_queues.received_counts.send_replace(count),
             Request::Submit(transactions) => {
                 let byte_count = transactions.iter().map(|item| item.0.get_size()).sum();
@@ -456,45 +482,4 @@ async fn answer_submissions(
         frames.send(encode_value(&reply).into()).await?;
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::FutureExt;
-
-    use super::*;
-
-    #[test]
-    fn low_sync_limit_is_spent_on_the_bytes_of_small_blocks() {
-        let (rate, block_bytes) = (140_000, 900);
-        assert!(rate as usize / (block_bytes + compute_overhead_bytes(rate)) > 140);
-        assert_eq!(compute_overhead_bytes(FeedConfig::default().sync_bytes_per_second.get()), 8 << 10);
-    }
-
-    #[tokio::test]
-    async fn one_turn_answers_the_queued_requests_within_its_limits() {
-        for (rate, cost_bytes, expected_count) in
-            [(u64::MAX, 10_000, 16), (u64::MAX, MAX_TURN_BYTES / 2, 2), (1, 10_000, 1)]
-        {
-            let (budget, requests) =
-                (Arc::new(Mutex::new(TokenBucket::new(Instant::now()))), vec![SyncRequest::Manifest; 16]);
-            let frames =
-                run_charged_reads(&budget, rate, requests, move |_| (Bytes::new(), cost_bytes)).await;
-            assert_eq!(frames.unwrap().len(), expected_count);
-        }
-    }
-
-    #[tokio::test]
-    async fn an_abandoned_read_holds_and_charges_the_budget() {
-        let budget = Arc::new(Mutex::new(TokenBucket::new(Instant::now())));
-        let (end_signal, receiver) = std::sync::mpsc::channel::<()>();
-        let read = move |_| {
-            _ = receiver.recv();
-            (Bytes::new(), 1_000_000)
-        };
-        assert!(run_charged_reads(&budget, 1, vec![SyncRequest::Manifest], read).now_or_never().is_none());
-        assert!(budget.try_lock().is_err());
-        drop(end_signal);
-        assert!(budget.lock().await.get_debt(Instant::now()) > Duration::from_secs(3600));
-    }
 }
