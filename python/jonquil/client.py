@@ -29,6 +29,7 @@ class ClientOptions(TypedDict, total=False):
     resend_timeout: float
     expiry_timeout: float
     stream_timeout: float
+    idle_interval: float
     max_send_count: int
     max_refusal_count: int
     max_read_attempt_count: int

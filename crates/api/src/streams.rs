@@ -2,6 +2,7 @@
 //!
 //! `from_height` is the first height to send. By default it follows the latest block.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use jonquil_exchange::{FeeIncome, ListHeads, MarketEvents, MarketId, OrderBook, OrderEnd};
@@ -10,8 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AccountBatch, Base64, BlockResult, Encoded, OptionalHeader, RpcError, StateResult};
 
-/// A stream of one account reports a height without data once it has been silent for this long.
+/// A stream of one account reports a height without data once it has been silent for this long, or after its first
+/// notification for its `idle_interval_ms`.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+pub const IDLE_INTERVALS: RangeInclusive<Duration> = PROGRESS_INTERVAL..=Duration::from_secs(3600);
 /// A connection gets every certificate for this long after `watchCertificates`.
 pub const WATCH_DURATION: Duration = Duration::from_secs(3);
 
@@ -28,6 +31,7 @@ pub struct SubscribeAccountParameters {
     pub from_height: Option<Height>,
     #[serde(default)]
     pub proof_only: bool,
+    pub idle_interval_ms: Option<u64>,
 }
 
 /// Takes exactly one of `market` and `address`.
@@ -42,6 +46,7 @@ pub struct SubscribeFillsParameters {
     pub from_height: Option<Height>,
     #[serde(default)]
     pub proof_only: bool,
+    pub idle_interval_ms: Option<u64>,
 }
 
 /// Without `from_height`, the first notification is a snapshot.

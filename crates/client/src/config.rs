@@ -35,6 +35,9 @@ pub struct ClientConfig {
     pub expiry_timeout: Duration,
     /// Time in which no endpoint serves a stream, after which `receive_update` fails.
     pub stream_timeout: Duration,
+    /// Time after which a silent stream of an account gets a proof that it has no entry: from 2 s to one hour. Each
+    /// proof has a certificate. A node can withhold an entry for this long, and a few seconds more.
+    pub idle_interval: Duration,
     /// Time in which a submitted validator set change must be committed.
     pub change_timeout: Duration,
     /// Replaces the validators of the genesis file as the root of trust. Earlier heights cannot be read.
@@ -65,6 +68,7 @@ impl Default for ClientConfig {
             max_block_age: Duration::from_secs(5),
             expiry_timeout: Duration::from_secs(30),
             stream_timeout: Duration::from_secs(30),
+            idle_interval: jonquil_api::PROGRESS_INTERVAL,
             change_timeout: Duration::from_secs(30),
             trusted_checkpoint: None,
             ca_file: None,

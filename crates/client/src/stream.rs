@@ -304,6 +304,9 @@ impl<T> Stream<T> {
         let mut parameters = self.topic.parameters.clone();
         parameters["fromHeight"] = json!(self.next_height);
         let (context, route) = (&self.client.context, &self.client.route);
+        if self.topic.is_sparse && context.config.idle_interval != PROGRESS_INTERVAL {
+            parameters["idleIntervalMs"] = json!(context.config.idle_interval.as_millis() as u64);
+        }
         let (_guard, mut activations) = (context.start_wait(route.id), route.watch_activations());
         let subscribe = async {
             let endpoint = context.get_endpoint(endpoint_index);
@@ -343,9 +346,16 @@ impl<T> Stream<T> {
                 None => return Ok(None),
             },
         };
-        let received = source
-            .wait_for_notification(&self.client, self.topic.probe_delay, timeout, transfer_timeout)
-            .await;
+        // The first notification of a subscription does not wait for `idle_interval`.
+        let idle_time = match self.topic.is_sparse && source.block_time.is_some() {
+            true => self.client.context.config.idle_interval.saturating_sub(PROGRESS_INTERVAL),
+            false => Duration::ZERO,
+        };
+        let max_delay = timeout * MAX_DELAY_TIMEOUT_COUNT;
+        let [probe_delay, timeout, transfer_timeout] =
+            [self.topic.probe_delay, timeout, transfer_timeout].map(|duration| duration + idle_time);
+        let received =
+            source.wait_for_notification(&self.client, probe_delay, timeout, transfer_timeout).await;
         // It includes the waits of cancelled calls.
         let wait_duration = source.wait.take().map_or(timeout, |wait| wait.started_at.elapsed().min(timeout));
         let build_error = |reason| ClientError::NoResponse { endpoint: endpoint.get_name(), reason };
@@ -379,7 +389,7 @@ impl<T> Stream<T> {
         }
         match result {
             Ok(update) => {
-                let (block_time, max_delay) = (update.header.header.time, timeout * MAX_DELAY_TIMEOUT_COUNT);
+                let block_time = update.header.header.time;
                 let is_lagging = self.client.is_lagging(&update.header);
                 let is_slow =
                     |it: &mut Source| it.record_update(wait_duration, block_time, is_lagging) > max_delay;

@@ -73,6 +73,7 @@ fn build_config(options: &Bound<'_, PyDict>) -> PyResult<ClientConfig> {
             "max_block_age" => config.max_block_age = get_duration()?,
             "expiry_timeout" => config.expiry_timeout = get_duration()?,
             "stream_timeout" => config.stream_timeout = get_duration()?,
+            "idle_interval" => config.idle_interval = get_duration()?,
             "max_send_count" => config.max_send_count = get_count()?,
             "max_refusal_count" => config.max_refusal_count = get_count()?,
             "max_read_attempt_count" => config.max_read_attempt_count = get_count()?,

@@ -123,6 +123,7 @@ impl Dispatcher {
         service.record_validator_activity(&block.block);
         if block.summary.time >= self.next_sweep_time {
             service.submissions.expire_transactions(block.summary.time);
+            service.notifications.evict_expired();
             self.next_sweep_time = block.summary.time + EXPIRY_SWEEP_INTERVAL;
         }
     }

@@ -35,6 +35,7 @@ mod shares;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 mod state;
+mod stream_lag;
 mod streams;
 mod submission;
 mod telemetry;

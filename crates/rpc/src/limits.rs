@@ -36,10 +36,16 @@ pub const MAX_READ_BACKLOG_BYTES: usize = 256 << 10;
 pub const STREAM_BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 /// So is that of a waiting stream whose distance to the latest block has grown by this many blocks.
 pub const MAX_STREAM_LAG_GROWTH: u64 = 64;
+/// A stream that is as far behind, and falls further behind over this time, gets `RateLimited` with the retry delay.
+pub const STREAM_CATCH_UP_PERIOD: Duration = Duration::from_secs(10);
+pub const STREAM_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The turn of a stream at the disk ends after the block that takes it past this time or size.
+pub const RANGE_READ_DURATION: Duration = Duration::from_millis(5);
+pub const MAX_RANGE_READ_BYTES: usize = 256 << 10;
 /// Encoded notifications that are kept for further subscribers get the inverse of this share of `max_buffered_bytes`,
-/// because closing connections does not free them. The lowest height is evicted.
+/// because closing connections does not free them. The oldest is evicted, at the latest after the duration.
 pub const SHARED_NOTIFICATION_DIVISOR: usize = 4;
-pub const MAX_SHARED_NOTIFICATION_HEIGHTS: usize = 24;
+pub const SHARED_NOTIFICATION_DURATION: Duration = Duration::from_secs(5);
 /// A notification with more receipts or events than this is encoded on a disk thread.
 pub const MAX_INLINE_NOTIFICATION_BYTES: usize = 256 << 10;
 
@@ -97,5 +103,8 @@ pub const MAX_UNCOMMITTED_EXECUTIONS: usize = 256;
 pub const MAX_CACHED_BLOCKS: usize = 768;
 /// Estimated size of each block cache. The oldest block is evicted.
 pub const MAX_CACHED_BYTES: usize = 48 << 20;
+/// Within the larger size, a follower also keeps the blocks of this time, from which the streams of a pause resume.
+pub const FOLLOWER_CACHE_DURATION: Duration = Duration::from_secs(10);
+pub const MAX_FOLLOWER_CACHED_BYTES: usize = 256 << 20;
 /// The oldest is evicted.
 pub const MAX_TIMELINES: usize = 1024;

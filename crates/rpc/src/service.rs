@@ -16,6 +16,7 @@ use crate::memory::MemoryPool;
 use crate::notifications::NotificationSource;
 use crate::quota::QuotaTable;
 use crate::state::StateReader;
+use crate::stream_lag::StreamLags;
 use crate::submission::Submissions;
 use crate::telemetry::Telemetry;
 use crate::tip::ChainTip;
@@ -33,6 +34,7 @@ pub struct Service {
     pub submissions: Submissions,
     pub notifications: Arc<NotificationSource>,
     pub idle_streams: IdleStreams,
+    pub stream_lags: Arc<StreamLags>,
     pub telemetry: Telemetry,
     activity: Mutex<ActivityWindow>,
     pub quotas: QuotaTable,
@@ -47,19 +49,20 @@ impl Service {
         tip: Arc<ChainTip>,
         index: Arc<TransactionIndex>,
     ) -> Self {
-        let blocks = Arc::new(BlockStore::new(backend.clone(), index));
+        let is_validator = config.validator_index.is_some();
+        let blocks = Arc::new(BlockStore::new(backend.clone(), index, is_validator));
         let memory = MemoryPool::new(
             config.limits.max_buffered_bytes.get(),
             config.limits.client_buffered_bytes.get(),
         );
-        let is_validator = config.validator_index.is_some();
-        let validator_count = backend.get_validator_history().get_latest().validators.len();
+        let validator_count = backend.get_validator_history().get_latest().validators.get_count();
         let descriptors = DescriptorBudget::read_limit(if is_validator { validator_count } else { 0 });
         Self {
             state: StateReader::new(backend.clone(), tip.clone(), config.block_interval),
             submissions: Submissions::new(backend.clone(), tip.clone(), blocks.clone()),
             notifications: Arc::new(NotificationSource::new(blocks.clone(), memory.clone())),
             idle_streams: IdleStreams::default(),
+            stream_lags: Arc::default(),
             telemetry: Telemetry::new(backend.clone(), blocks.clone(), config),
             activity: Mutex::default(),
             quotas: QuotaTable::new(&config.limits, is_validator, descriptors),
@@ -110,6 +113,7 @@ impl Service {
         let mut counters = Counters::default();
         self.quotas.add_counters(&mut counters);
         self.memory.add_counters(&mut counters);
+        self.stream_lags.add_counters(self.tip.get_dispatched_height(), &mut counters);
         RpcOverloadMetrics { rpc_shed_reads: self.state.get_shedder().get_refused_count() }
             .add_counters(&mut counters);
         let mut status = self.telemetry.get_status(counters, self.quotas.get_connection_count());

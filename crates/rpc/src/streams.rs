@@ -5,6 +5,7 @@
 //! costs the dispatch thread one wake-up per subscriber that it concerns.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_api::{
     ErrorKind, GetOrderBookParameters, Notification, PROGRESS_INTERVAL, RpcError, StateResult,
@@ -18,8 +19,10 @@ use crate::blocks::ActivitySearch;
 use crate::connection::{Connection, Subscription};
 use crate::limits::{MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT};
 use crate::memory::{Charge, Json};
+use crate::notifications::Step;
 use crate::outbox::Priority;
 use crate::service::Service;
+use crate::stream_lag::LagMonitor;
 use crate::topics::{EventFilter, StreamRequest, Topic};
 
 pub struct Stream {
@@ -32,6 +35,8 @@ pub struct Stream {
     search: Option<Box<ActivitySearch>>,
     /// The least number of blocks by which the stream has been behind the node.
     min_lag: u64,
+    lag_monitor: LagMonitor,
+    idle_interval: Duration,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -39,7 +44,7 @@ impl Stream {
     pub async fn new(
         service: Arc<Service>,
         connection: Arc<Connection>,
-        StreamRequest { topic, from_height, needs_snapshot }: StreamRequest,
+        StreamRequest { topic, from_height, needs_snapshot, idle_interval }: StreamRequest,
     ) -> Result<Self, RpcError> {
         let permit = connection.get_quota().add_subscription()?;
         let latest_height =
@@ -60,6 +65,8 @@ impl Stream {
             snapshot = Some((json, charge));
         }
         Ok(Self {
+            lag_monitor: service.stream_lags.create_monitor(),
+            idle_interval,
             service,
             connection,
             topic,
@@ -91,25 +98,30 @@ impl Stream {
             return Ok(());
         }
         let mut dispatched_height = self.service.tip.watch_dispatched_height();
-        let mut last_sent_at = Instant::now();
+        let mut idle_proof_due_at = Instant::now() + PROGRESS_INTERVAL;
         loop {
-            if self.topic.get_account_list().is_some() {
-                let deadline = last_sent_at + PROGRESS_INTERVAL;
-                self.next_height =
-                    self.service.idle_streams.skip_idle_blocks(self.topic, self.next_height, deadline).await;
+            let (service, last_height) = (&self.service, *dispatched_height.borrow());
+            self.lag_monitor
+                .record_position(self.next_height, last_height, || service.get_block_interval())?;
+            if self.topic.get_account_list().is_some() && self.next_height > last_height {
+                self.next_height = service
+                    .idle_streams
+                    .skip_idle_blocks(self.topic, self.next_height, idle_proof_due_at)
+                    .await;
             }
             let _ = dispatched_height.wait_for(|height| *height >= self.next_height).await;
+            let last_height = *dispatched_height.borrow();
             let (message, next_height) =
-                match self.service.notifications.get_notification(self.topic, self.next_height).await {
-                    Ok(Some(message)) => (Some(message), self.next_height + 1),
-                    Ok(None) => self.pass_idle_height(last_sent_at.elapsed() >= PROGRESS_INTERVAL).await?,
+                match service.notifications.get_step(self.topic, self.next_height, last_height).await {
+                    Ok(Step::Advance(message, next_height)) => (message, next_height),
+                    Ok(Step::Idle) => self.pass_idle_height(Instant::now() >= idle_proof_due_at).await?,
                     Err(error) => Box::pin(self.pass_pruned_heights(error)).await?,
                 };
             if let Some(message) = message {
                 if !self.send_message(subscription, message).await {
                     return Ok(());
                 }
-                last_sent_at = Instant::now();
+                idle_proof_due_at = Instant::now() + self.idle_interval;
             }
             self.next_height = next_height;
         }
@@ -179,6 +191,7 @@ impl Stream {
         };
         if is_paced_by_node {
             self.min_lag = u64::MAX;
+            self.lag_monitor.restart_period();
         }
         if has_capacity {
             self.connection.outbox.push_message(Priority::Normal, message);

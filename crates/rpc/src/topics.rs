@@ -1,8 +1,10 @@
 //! What a stream sends for one block.
 
+use std::time::Duration;
+
 use jonquil_api::{
-    ErrorKind, Notification, RpcError, SubscribeAccountParameters, SubscribeBlocksParameters,
-    SubscribeBookParameters, SubscribeFeesParameters, SubscribeFillsParameters,
+    ErrorKind, IDLE_INTERVALS, Notification, PROGRESS_INTERVAL, RpcError, SubscribeAccountParameters,
+    SubscribeBlocksParameters, SubscribeBookParameters, SubscribeFeesParameters, SubscribeFillsParameters,
 };
 use jonquil_exchange::{AccountList, MarketId};
 use jonquil_types::{Address, Height};
@@ -31,6 +33,7 @@ pub struct StreamRequest {
     pub topic: Topic,
     pub from_height: Option<Height>,
     pub needs_snapshot: bool,
+    pub idle_interval: Duration,
 }
 
 impl StreamRequest {
@@ -38,7 +41,17 @@ impl StreamRequest {
         if from_height == Some(Height(0)) {
             return Err(ErrorKind::InvalidParams.with_message("fromHeight must be at least 1"));
         }
-        Ok(Self { topic, from_height, needs_snapshot: false })
+        Ok(Self { topic, from_height, needs_snapshot: false, idle_interval: PROGRESS_INTERVAL })
+    }
+
+    fn with_idle_interval(self, interval_ms: Option<u64>) -> Result<Self, RpcError> {
+        let Some(idle_interval) = interval_ms.map(Duration::from_millis) else { return Ok(self) };
+        if self.topic.get_account_list().is_none() || !IDLE_INTERVALS.contains(&idle_interval) {
+            let [min_ms, max_ms] = [IDLE_INTERVALS.start(), IDLE_INTERVALS.end()].map(Duration::as_millis);
+            let message = format!("idleIntervalMs needs an address, and must be from {min_ms} to {max_ms}");
+            return Err(ErrorKind::InvalidParams.with_message(message));
+        }
+        Ok(Self { idle_interval, ..self })
     }
 
     pub fn for_blocks(parameters: SubscribeBlocksParameters) -> Result<Self, RpcError> {
@@ -46,12 +59,19 @@ impl StreamRequest {
     }
 
     pub fn for_account(parameters: SubscribeAccountParameters) -> Result<Self, RpcError> {
-        let SubscribeAccountParameters { address, from_height, proof_only } = parameters;
-        Self::new(Topic::Account { address, proof_only }, from_height)
+        let SubscribeAccountParameters { address, from_height, proof_only, idle_interval_ms } = parameters;
+        Self::new(Topic::Account { address, proof_only }, from_height)?.with_idle_interval(idle_interval_ms)
     }
 
     pub fn for_fills(parameters: SubscribeFillsParameters) -> Result<Self, RpcError> {
-        let SubscribeFillsParameters { market, address, order_ends, from_height, proof_only } = parameters;
+        let SubscribeFillsParameters {
+            market,
+            address,
+            order_ends,
+            from_height,
+            proof_only,
+            idle_interval_ms,
+        } = parameters;
         let filter = match (market, address) {
             (Some(market), None) => EventFilter::Market(market),
             (None, Some(address)) => EventFilter::Trader(address),
@@ -61,7 +81,8 @@ impl StreamRequest {
                 );
             }
         };
-        Self::new(Topic::Events { filter, order_ends, proof_only }, from_height)
+        Self::new(Topic::Events { filter, order_ends, proof_only }, from_height)?
+            .with_idle_interval(idle_interval_ms)
     }
 
     pub fn for_fees(parameters: SubscribeFeesParameters) -> Result<Self, RpcError> {
@@ -153,7 +174,12 @@ impl Topic {
             Self::Fees { proof_only } => {
                 Some(Notification::Fees(blocks.load_events(height)?.build_block_fees(proof_only)))
             }
-            Self::Account { .. } => self.build_notification(&*blocks.load_block(height)?),
+            Self::Account { address, proof_only } => {
+                match blocks.read_account_batch(address, height, proof_only) {
+                    Some(batch) => Some(Notification::Account(batch)),
+                    None => self.build_notification(&*blocks.load_block(height)?),
+                }
+            }
             Self::Events { filter, order_ends, proof_only } => {
                 filter.build_notification(&*blocks.load_events(height)?, order_ends, proof_only)
             }

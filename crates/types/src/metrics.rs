@@ -152,6 +152,14 @@ define_metrics! {
         /// Connections that were closed at a limit on buffered bytes.
         rpc_evicted_connections: Counter,
     }
+    RpcStreamMetrics {
+        /// Streams that are more than 8 blocks behind the node, with those that replay history.
+        rpc_lagging_streams: Gauge,
+        /// The blocks by which the last of those is behind.
+        rpc_stream_lag_blocks: Gauge,
+        /// Streams that were ended because they did not catch up.
+        rpc_overloaded_streams: Counter,
+    }
     RpcOverloadMetrics {
         /// Reads that were refused because the node was saturated.
         rpc_shed_reads: Counter,

@@ -174,7 +174,7 @@ impl MonitoringServer {
         });
         let stop_signal = monitor.resources.clone().start_sampling(home.get_data_directory())?;
         let section = &home.config.monitoring;
-        let peer_count = if home.config.follower.is_none() { home.genesis.validators.len() } else { 0 };
+        let peer_count = if home.config.follower.is_none() { home.genesis.validators.get_count() } else { 0 };
         let runtime =
             section.listen_address.map(|address| serve_monitor(address, &monitor, peer_count)).transpose()?;
         Ok(Self {
@@ -262,7 +262,11 @@ mod tests {
     async fn idle_connections_do_not_delay_a_request() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, mut streams) = (listener.local_addr().unwrap(), Vec::new());
-        tokio::spawn(accept_connections(listener, Router::new().route("/", get(async || "ok"))));
+        tokio::spawn(accept_connections(
+            listener,
+            Router::new().route("/", get(async || "ok")),
+            MAX_CONNECTIONS,
+        ));
         for _ in 0..=MAX_CONNECTIONS {
             streams.push(TcpStream::connect(address).await.unwrap());
         }

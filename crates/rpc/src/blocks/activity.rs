@@ -200,8 +200,10 @@ impl BlockStore {
         Err(ErrorKind::RateLimited.with_message(message))
     }
 
-    /// Returns `None` if the index does not cover `height`. Blocks the thread.
-    fn search_index(&self, address: Address, height: Height) -> Option<Height> {
+    /// Returns the first height from `height` on that may name `address`, or `None` if no index covers `height`. Blocks
+    /// the thread.
+    pub fn search_index(&self, address: Address, height: Height) -> Option<Height> {
+        self.index.has_accounts().then_some(())?;
         self.index
             .find_account_height(address, height)
             .filter(|_| height >= self.backend.get_earliest_height())

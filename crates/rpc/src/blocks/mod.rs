@@ -27,8 +27,8 @@ pub use self::permits::begin_archive_read;
 use crate::events::EventProver;
 use crate::index::{IndexedBlock, TransactionIndex};
 use crate::limits::{
-    HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_ARCHIVE_READS, MAX_RUNNING_DISK_READS,
-    MAX_RUNNING_RECEIPT_ENCODINGS,
+    FOLLOWER_CACHE_DURATION, HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_ARCHIVE_READS,
+    MAX_RUNNING_DISK_READS, MAX_RUNNING_RECEIPT_ENCODINGS,
 };
 use crate::outbox::Priority;
 use crate::read_pool::ReadPool;
@@ -84,14 +84,18 @@ pub async fn wait_for_block_log<T, F: Future<Output = Result<T, RpcError>>>(
 }
 
 impl BlockStore {
-    pub fn new(backend: Arc<dyn Backend>, index: Arc<TransactionIndex>) -> Self {
+    pub fn new(backend: Arc<dyn Backend>, index: Arc<TransactionIndex>, is_validator: bool) -> Self {
         Self {
             backend,
             index,
             history_start: Mutex::default(),
-            recent_blocks: BlockCache::new(),
-            loaded_blocks: BlockCache::new(),
-            loaded_events: BlockCache::new(),
+            recent_blocks: BlockCache::new(if is_validator {
+                Duration::ZERO
+            } else {
+                FOLLOWER_CACHE_DURATION
+            }),
+            loaded_blocks: BlockCache::new(Duration::ZERO),
+            loaded_events: BlockCache::new(Duration::ZERO),
             disk_queues: std::array::from_fn(|_| DiskQueue {
                 queued_reads: SharedLimit::new(MAX_QUEUED_DISK_READS),
                 running_reads: Arc::new(Semaphore::new(MAX_RUNNING_DISK_READS)),
@@ -123,6 +127,11 @@ impl BlockStore {
 
     pub fn is_recent(&self, height: Height) -> bool {
         self.recent_blocks.get_block(height).is_some()
+    }
+
+    /// Whether a read of `height` needs no archive.
+    pub fn is_local(&self, height: Height) -> bool {
+        height >= self.backend.get_earliest_local_height()
     }
 
     /// Returns the height from which every block is stored and indexed with its receipts.

@@ -27,6 +27,17 @@ impl BlockStore {
         Some(OutlinedBlock { summary: build_summary(&certified), reader })
     }
 
+    /// Returns all entries of `address` at `height`, or `None` if the caller must read the whole block. Blocks the thread.
+    pub fn read_account_batch(
+        &self,
+        address: Address,
+        height: Height,
+        proof_only: bool,
+    ) -> Option<AccountBatch> {
+        let position = self.index.list_account_positions(address, &(height..=height), 1).pop()?;
+        Some(self.open_outlined_block(height)?.read_history(address, position, usize::MAX, proof_only)?.batch)
+    }
+
     /// Reads up to `count` of the highest blocks of `heights` that name `address`, all at once. `read` gets the position
     /// of the account's last transaction. Returns nothing without the account index. Blocks the thread.
     pub fn read_account_blocks<T: Send>(

@@ -245,6 +245,49 @@ async fn an_idle_account_stream_reports_its_progress() {
 }
 
 #[tokio::test]
+async fn a_long_idle_interval_omits_the_later_proofs_but_no_entry() {
+    let chain = build_chain();
+    let node = chain.start_node().await;
+    chain.start_producing(Duration::from_millis(100));
+    let config = ClientConfig { idle_interval: Duration::from_secs(3600), ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &[node.get_endpoint()], config).unwrap();
+    let mut stream = client.subscribe_confirmations(get_address(1), None).await.unwrap();
+    assert!(stream.receive_update().await.unwrap().value.is_empty());
+    // It exceeds the default timeout of the stream, after which a new subscription would send a proof.
+    assert!(tokio::time::timeout(Duration::from_secs(8), stream.receive_update()).await.is_err());
+    let height = chain.commit_block(vec![chain.sign_transfer(1)]);
+    let update = stream.receive_update().await.unwrap();
+    assert_eq!((update.get_height(), update.value.len()), (height, 1));
+
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    for (method, parameters) in [
+        ("subscribeAccount", json!({"address": get_address(1), "idleIntervalMs": 1999})),
+        ("subscribeAccount", json!({"address": get_address(1), "idleIntervalMs": u64::MAX})),
+        ("subscribeFills", json!({"market": 0, "idleIntervalMs": 2000})),
+    ] {
+        let response = connection.call_method(method, parameters).await;
+        assert!(response["error"]["message"].as_str().unwrap().contains("idleIntervalMs"), "{response}");
+    }
+}
+
+#[tokio::test]
+async fn a_replay_reads_the_entries_of_large_blocks_through_their_outlines() {
+    let chain = Chain::new(1);
+    let commit_block = |_| chain.commit_block(Vec::from_iter((0..1000).map(|_| chain.sign_transfer(1))));
+    let heights = [(); 3].map(commit_block);
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    wait_until(async || client.get_transaction(Default::default()).await.is_ok()).await;
+    node.backend.read_heights.lock().clear();
+    let mut stream = client.subscribe_confirmations(get_address(1), Some(Height(1))).await.unwrap();
+    for height in heights {
+        let update = stream.receive_update().await.unwrap();
+        assert_eq!((update.get_height(), update.value.len()), (height, 1000));
+    }
+    assert_eq!(*node.backend.read_heights.lock(), []);
+}
+
+#[tokio::test]
 async fn a_stream_resumes_from_a_pruned_height_unless_it_would_miss_an_entry() {
     let chain = Chain::new(1);
     for height in 1..=8 {

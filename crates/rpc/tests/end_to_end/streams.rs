@@ -277,3 +277,24 @@ async fn a_subscriber_that_does_not_read_is_told_and_disconnected() {
             .all(|(result, height)| result["account"]["confirmations"]["height"] == height)
     );
 }
+
+#[tokio::test]
+async fn lagging_subscribers_share_the_reads_of_each_height() {
+    const BLOCK_COUNT: u64 = 200;
+    const STREAM_COUNT: u64 = 50;
+    let chain = Chain::new(1);
+    (0..BLOCK_COUNT).for_each(|_| _ = chain.commit_block(Vec::new()));
+    let node = chain.start_node().await;
+    // Further reads hang.
+    node.backend.unblocked_read_count.store(3 * BLOCK_COUNT as usize, Ordering::Relaxed);
+    node.backend.is_disk_blocked.store(true, Ordering::Relaxed);
+    let replay_blocks = async |first_height| {
+        let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+        connection.call_until_admitted("subscribeBlocks", json!({"fromHeight": first_height})).await;
+        for height in first_height..=BLOCK_COUNT {
+            assert_eq!(connection.receive_json().await["params"]["result"]["block"]["height"], height);
+        }
+    };
+    futures_util::future::join_all((1..=STREAM_COUNT).map(|index| replay_blocks(3 * index))).await;
+    node.backend.is_disk_blocked.store(false, Ordering::Relaxed);
+}
