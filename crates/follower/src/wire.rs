@@ -33,6 +33,9 @@ const READ_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A peer that sends no byte for this long is reported as silent.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What precedes the block in the encoding of `Reply::Sync(SyncResponse::Block(_))`.
+pub(crate) const BLOCK_REPLY_PREFIX: &[u8] = &[3, 0];
+
 /// The first frame in each direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
@@ -196,6 +199,18 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
+
+    #[test]
+    fn block_reply_is_its_prefix_and_the_encoded_block() {
+        use jonquil_types::{Ballot, CertifiedBlock, Height, Round, Vote, testing};
+        let vote = Vote { height: Height(1), round: Round(0), ballot: Ballot::Precommit(None) };
+        let certified = CertifiedBlock {
+            block: Arc::new(Block::new(Default::default(), Default::default(), Vec::new())),
+            certificate: testing::sign_certificate(0, ChainId::default(), vote, []),
+        };
+        let expected = [BLOCK_REPLY_PREFIX, &encode_value(&certified)].concat();
+        assert_eq!(encode_value(&Reply::Sync(SyncResponse::Block(certified))), expected);
+    }
 
     /// Returns the two ends of a link that carries `bytes_per_second` in steps of one second.
     fn open_link(bytes_per_second: usize) -> (FrameWriter<DuplexStream>, FrameReader<DuplexStream>) {

@@ -116,8 +116,7 @@ impl ServingWorker {
         match request {
             SyncRequest::Block(height) => match log_error(self.blocks.read_block(height)).flatten() {
                 Some(certified) => {
-                    self.needed_height.record_height(height);
-                    self.open_checkpoints.lock().record_block_read(peer_id, height);
+                    self.record_block_read(peer_id, height);
                     SyncResponse::Block(certified)
                 }
                 None => build_block_denial(&self.blocks, height),
@@ -159,6 +158,18 @@ impl ServingWorker {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(peer_id, height, index) }
             }
         }
+    }
+
+    /// Returns `prefix` and the encoded block of a `SyncResponse::Block`, without decoding and hashing its transactions.
+    pub fn read_encoded_block(&mut self, peer_id: u64, height: Height, prefix: &[u8]) -> Option<Vec<u8>> {
+        let bytes = self.blocks.read_encoded_block(height, prefix).ok()??;
+        self.record_block_read(peer_id, height);
+        Some(bytes)
+    }
+
+    fn record_block_read(&self, peer_id: u64, height: Height) {
+        self.needed_height.record_height(height);
+        self.open_checkpoints.lock().record_block_read(peer_id, height);
     }
 
     /// A denial also offers the next archived height. It denies no height that an import may still supply, or that

@@ -25,7 +25,7 @@ use super::budget::{Allowance, Claim, SharedBudget};
 use super::pages::send_page_fragments;
 use super::{Publisher, Subject};
 use crate::wire::{
-    ForwardedTransaction, FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Reply, Request,
+    BLOCK_REPLY_PREFIX, ForwardedTransaction, FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Reply, Request,
     is_page_request, open_connection,
 };
 use crate::{FeedConfig, ReadBarrier, ReadProbe, ReadProof, Upstreams};
@@ -300,6 +300,12 @@ impl FeedServer {
             | SyncRequest::Page { .. }
             | SyncRequest::BlockPage { .. } => None,
         };
+        if let (SyncRequest::Block(height), None) = (request, &from_memory)
+            && let Some(frame) = self.worker.lock().read_encoded_block(peer_id, height, BLOCK_REPLY_PREFIX)
+        {
+            let cost_bytes = frame.len();
+            return (frame.into(), cost_bytes);
+        }
         let read_response = || {
             let mut worker = self.worker.lock();
             (worker.handle_peer_request(peer_id, request), worker.take_cost_bytes(0))

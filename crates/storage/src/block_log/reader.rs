@@ -190,6 +190,16 @@ impl BlockReader {
         })
     }
 
+    /// Returns `prefix` and the encoding of what `read_block` returns. Only the checksum of the record is verified.
+    pub fn read_encoded_block(&self, height: Height, prefix: &[u8]) -> StorageResult<Option<Vec<u8>>> {
+        self.read_newest_copy(height, |log, commit| {
+            log.decode_payload(commit.body_offset, |mut payload| {
+                RecordPrefix::deserialize(&mut payload)?;
+                Ok(Some([prefix, payload, &borsh::to_vec(&commit.certificate)?].concat()))
+            })
+        })
+    }
+
     /// Like `read_block`, but decodes no transaction.
     pub fn read_metadata(&self, height: Height) -> StorageResult<Option<(BlockMetadata, StoredCommit)>> {
         self.read_newest_copy(height, |log, commit| {
