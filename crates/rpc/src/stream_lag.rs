@@ -15,6 +15,8 @@ use crate::limits::{MAX_STREAM_LAG_GROWTH, STREAM_CATCH_UP_PERIOD, STREAM_RETRY_
 
 /// A stream that is further behind counts as lagging.
 const MAX_CURRENT_LAG: u64 = 8;
+/// A stream that has waited long for its turn at the disk may use the range that it has read.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct StreamLags {
@@ -32,6 +34,8 @@ pub struct LagMonitor {
     lagging_height: Option<Height>,
     /// The start of the present period, with the next height and the lag at that time.
     period: Option<(Instant, Height, u64)>,
+    /// When the stream was first too slow for that period.
+    failed_at: Option<Instant>,
 }
 
 impl StreamLags {
@@ -41,6 +45,7 @@ impl StreamLags {
             id: self.next_id.fetch_add(1, Relaxed),
             lagging_height: None,
             period: None,
+            failed_at: None,
         }
     }
 
@@ -77,12 +82,15 @@ impl LagMonitor {
         if now - started_at < STREAM_CATCH_UP_PERIOD {
             return Ok(());
         }
-        self.period = Some((now, next_height, lag));
         let block_interval = get_block_interval();
         let covered_time = block_interval.mul_f64((next_height.0 - first_height.0) as f64);
         if lag <= first_lag.max(scale_block_count(MAX_STREAM_LAG_GROWTH, block_interval))
             || covered_time >= now - started_at
         {
+            self.restart_period();
+            return Ok(());
+        }
+        if now - *self.failed_at.get_or_insert(now) < GRACE_PERIOD {
             return Ok(());
         }
         self.lags.ended_count.fetch_add(1, Relaxed);
@@ -93,7 +101,7 @@ impl LagMonitor {
     }
 
     pub fn restart_period(&mut self) {
-        self.period = None;
+        (self.period, self.failed_at) = (None, None);
     }
 
     fn set_lagging_height(&mut self, height: Option<Height>) {
@@ -122,7 +130,7 @@ mod tests {
     async fn only_a_stream_that_is_slower_than_the_chain_and_the_node_ends() {
         // The rates are in blocks per second, and the chain has 25.
         for (stream_rate, node_rate, expected_seconds) in
-            [(20, 25, Some(10)), (30, 25, None), (30, 500, None), (5, 0, None)]
+            [(20, 25, Some(11)), (30, 25, None), (30, 500, None), (5, 0, None)]
         {
             let lags = Arc::new(StreamLags::default());
             let (mut monitor, mut ended_seconds) = (lags.create_monitor(), None);

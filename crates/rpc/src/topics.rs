@@ -46,9 +46,9 @@ impl StreamRequest {
 
     fn with_idle_interval(self, interval_ms: Option<u64>) -> Result<Self, RpcError> {
         let Some(idle_interval) = interval_ms.map(Duration::from_millis) else { return Ok(self) };
-        if self.topic.get_account_list().is_none() || !IDLE_INTERVALS.contains(&idle_interval) {
+        if !IDLE_INTERVALS.contains(&idle_interval) {
             let [min_ms, max_ms] = [IDLE_INTERVALS.start(), IDLE_INTERVALS.end()].map(Duration::as_millis);
-            let message = format!("idleIntervalMs needs an address, and must be from {min_ms} to {max_ms}");
+            let message = format!("idleIntervalMs must be from {min_ms} to {max_ms}");
             return Err(ErrorKind::InvalidParams.with_message(message));
         }
         Ok(Self { idle_interval, ..self })

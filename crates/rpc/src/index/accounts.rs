@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use jonquil_exchange::{Position, iter_named_accounts};
 use jonquil_types::{Address, Block, ExecutionOutput, Height};
 
-use super::{Run, TransactionIndex};
+use super::TransactionIndex;
 use crate::events::iter_traders;
 
 /// The first 64 bits of an address. A collision only makes a reader load a block in vain.
@@ -60,17 +60,6 @@ impl AccountTable {
     }
 }
 
-impl Run {
-    fn iter_account_heights(
-        &self,
-        key: AccountKey,
-        heights: &RangeInclusive<Height>,
-    ) -> impl Iterator<Item = Height> {
-        let blocks = self.accounts.iter().filter(|(height, _)| heights.contains(height));
-        blocks.filter(move |(_, keys)| find_entry(keys, key).is_some()).map(|(height, _)| *height)
-    }
-}
-
 impl TransactionIndex {
     /// Returns the first height from `height` on that may name `address` or is not indexed yet. Returns `None`
     /// if the index does not cover `height`. May block.
@@ -79,10 +68,12 @@ impl TransactionIndex {
         if memory.check_complete(height).is_err() || height <= memory.gaps.get_output_height() {
             return None;
         }
-        let (heights, next_height) = (height..=memory.indexed_height, memory.indexed_height + 1);
-        let in_memory = memory.iter_runs().flat_map(|run| run.iter_account_heights(key, &heights));
-        let (mut found_height, stored_runs) =
-            (in_memory.fold(next_height, Ord::min), memory.stored_runs.clone());
+        let (mut found_height, stored_runs) = (memory.indexed_height + 1, memory.stored_runs.clone());
+        for (block_height, entries) in memory.iter_runs().flat_map(|run| &run.accounts) {
+            if (height..found_height).contains(block_height) && find_entry(entries, key).is_some() {
+                found_height = *block_height;
+            }
+        }
         drop(memory);
         for run in stored_runs.iter() {
             if run.get_period().overlaps_heights(&(height..=found_height - 1)) {

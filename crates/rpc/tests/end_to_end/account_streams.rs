@@ -263,7 +263,7 @@ async fn a_long_idle_interval_omits_the_later_proofs_but_no_entry() {
     for (method, parameters) in [
         ("subscribeAccount", json!({"address": get_address(1), "idleIntervalMs": 1999})),
         ("subscribeAccount", json!({"address": get_address(1), "idleIntervalMs": u64::MAX})),
-        ("subscribeFills", json!({"market": 0, "idleIntervalMs": 2000})),
+        ("subscribeFills", json!({"address": get_address(1), "idleIntervalMs": 0})),
     ] {
         let response = connection.call_method(method, parameters).await;
         assert!(response["error"]["message"].as_str().unwrap().contains("idleIntervalMs"), "{response}");
