@@ -66,6 +66,9 @@ pub const SEQUENCE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Disk reads that run at once.
 pub const MAX_RUNNING_DISK_READS: usize = 2;
+/// The reads of streams that run at once beside those. With the single one of a validator, the disk is idle for half of
+/// the time, while the runtime starts the next.
+pub const MAX_FOLLOWER_REPLAY_READS: usize = 4;
 /// Reads that have turned to an archive, and no longer count as disk reads. Further ones still do.
 pub const MAX_RUNNING_ARCHIVE_READS: usize = 16;
 /// The disk reads of one client that run or compete with those of others. Further ones wait behind them.

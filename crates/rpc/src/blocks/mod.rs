@@ -27,8 +27,8 @@ pub use self::permits::begin_archive_read;
 use crate::events::EventProver;
 use crate::index::{IndexedBlock, TransactionIndex};
 use crate::limits::{
-    FOLLOWER_CACHE_DURATION, HEIGHT_WAIT_TIMEOUT, MAX_QUEUED_DISK_READS, MAX_RUNNING_ARCHIVE_READS,
-    MAX_RUNNING_DISK_READS, MAX_RUNNING_RECEIPT_ENCODINGS,
+    FOLLOWER_CACHE_DURATION, HEIGHT_WAIT_TIMEOUT, MAX_FOLLOWER_REPLAY_READS, MAX_QUEUED_DISK_READS,
+    MAX_RUNNING_ARCHIVE_READS, MAX_RUNNING_DISK_READS, MAX_RUNNING_RECEIPT_ENCODINGS,
 };
 use crate::outbox::Priority;
 use crate::read_pool::ReadPool;
@@ -53,7 +53,7 @@ pub struct BlockStore {
     disk_queues: [DiskQueue; 2],
     running_encodings: Arc<Semaphore>,
     running_archive_reads: Arc<Semaphore>,
-    replay_lock: Arc<tokio::sync::Mutex<()>>,
+    running_replays: Arc<Semaphore>,
     window_lock: Arc<tokio::sync::Mutex<()>>,
     search_progress: SearchProgress,
     page_pool: ReadPool,
@@ -102,7 +102,11 @@ impl BlockStore {
             }),
             running_encodings: Arc::new(Semaphore::new(MAX_RUNNING_RECEIPT_ENCODINGS)),
             running_archive_reads: Arc::new(Semaphore::new(MAX_RUNNING_ARCHIVE_READS)),
-            replay_lock: Arc::default(),
+            running_replays: Arc::new(Semaphore::new(if is_validator {
+                1
+            } else {
+                MAX_FOLLOWER_REPLAY_READS
+            })),
             window_lock: Arc::default(),
             search_progress: SearchProgress::default(),
             page_pool: ReadPool::new("rpc-history", PAGE_READ_THREADS),
@@ -197,18 +201,17 @@ impl BlockStore {
         task.await.map_err(|error| report_disk_error(error.into()))?
     }
 
-    /// As [`Self::read_disk`], for streams. They read one at a time, and so leave room for calls. A full queue
+    /// As [`Self::read_disk`], for streams. They have permits of their own, and so delay no call. A full queue
     /// does not refuse them, because that would end a stream.
     pub async fn read_replay<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
-        let guard = self.replay_lock.clone().lock_owned().await;
-        self.run_read(&self.disk_queues[Priority::Normal as usize].running_reads, Some(guard), read).await
+        self.run_read(&self.running_replays, None, read).await
     }
 
     /// As [`Self::read_replay`], for the windows of large values. They take turns among themselves, so that any number
-    /// of them delays a stream or a call by one read.
+    /// of them delays a call by one read.
     pub async fn read_window<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,

@@ -12,7 +12,7 @@ thread_local! {
 
 pub(super) struct ReadPermits {
     pub _running: Option<OwnedSemaphorePermit>,
-    /// The lock of the streams, or that of the windows.
+    /// The lock of the windows.
     pub _guard: Option<OwnedMutexGuard<()>>,
     /// `None` after the exchange.
     pub archive_permits: Option<Arc<Semaphore>>,
