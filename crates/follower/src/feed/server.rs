@@ -25,8 +25,8 @@ use super::budget::{Allowance, Claim, SharedBudget};
 use super::pages::send_page_fragments;
 use super::{Publisher, Subject};
 use crate::wire::{
-    BLOCK_REPLY_PREFIX, ForwardedTransaction, FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Reply, Request,
-    is_page_request, open_connection,
+    BLOCK_REPLY_PREFIX, ForwardedTransaction, FrameReader, FrameWriter, HEARTBEAT_INTERVAL,
+    MAX_REQUEST_BYTES, Reply, Request, is_page_request, open_connection,
 };
 use crate::{FeedConfig, ReadBarrier, ReadProbe, ReadProof, Upstreams};
 
