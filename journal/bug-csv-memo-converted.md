@@ -17,7 +17,7 @@ the column with a reference such as `invoice-42`. No other spreadsheet was run.
 
 ## No rule without a list of languages keeps released programs working
 
-**Open.** Gnumeric 1.12.55 with the locale `de_DE` was given these cells:
+Gnumeric 1.12.55 with the locale `de_DE` was given these cells:
 
 | Cell | Imported as |
 |---|---|
@@ -28,3 +28,8 @@ the column with a reference such as `invoice-42`. No other spreadsheet was run.
 So quoting is no fix: the cell's value has to change. A rule that knows no words can see only the shape of a memo. `WAHR` has the shape of `Miete`, and `okt-27` that of `inv-27`, so it must prefix every single word and every word with
 a number. Those are the usual payment references. The released manual gives an apostrophe only to a memo that does not start with a letter, so a program that looks for its reference in that column would find no payment, and get no error.
 That is a worse wrong answer than a converted cell, beside which `memo_hex` has the bytes. The prefix for every memo was therefore not adopted. It would be the right rule for a new format.
+
+## A new column
+
+Every memo now gets the apostrophe, in a column that is named `memo_cell`. A program that reads `memo` by name fails instead of missing its reference, and the lists of English words are gone.
+The test is `every_memo_gets_an_apostrophe`. No spreadsheet was run again: the table above has the prefixed cells.

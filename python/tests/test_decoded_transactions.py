@@ -14,7 +14,7 @@ from urllib.request import Request, urlopen
 import pytest
 
 import jonquil
-from localnet import BINARY, TIMEOUT_SECONDS
+from localnet import BINARY, REPOSITORY, TIMEOUT_SECONDS
 from test_markets import Exchange
 
 
@@ -113,8 +113,9 @@ def test_csv_has_every_page_of_a_time_range_and_no_formula(exchange: Exchange) -
         b"=1+1": "'=1+1",
         b" @SUM(A1)": "' @SUM(A1)",
         b"007": "'007",
-        b'a,"b"': 'a,"b"',
-        b"a\r\n=1;=2": r"a\r\n=1\u{3b}=2",
+        b'a,"b"': '\'a,"b"',
+        b"Mai 5": "'Mai 5",
+        b"a\r\n=1;=2": r"'a\r\n=1\u{3b}=2",
         b"\xff": "'\ufffd",
         b"": "",
     }
@@ -134,7 +135,7 @@ def test_csv_has_every_page_of_a_time_range_and_no_formula(exchange: Exchange) -
     ]
     text = run_command(exchange, "query", "history", signer.address, "--csv", *bounds)
     batch, *transfers, order = csv.DictReader(io.StringIO(text))
-    assert [(row["memo_hex"], row["memo"]) for row in transfers[::-1]] == [
+    assert [(row["memo_hex"], row["memo_cell"]) for row in transfers[::-1]] == [
         (it.hex(), cells[it]) for it in memos
     ]
     assert {(row["amount"], row["symbol"], row["fee"]) for row in transfers} == {
@@ -156,3 +157,16 @@ def test_csv_waits_for_the_end_of_its_range(exchange: Exchange, bound_name: str)
     end = json.loads(run_command(exchange, "query", "block", "--json"))
     # A slow chain ends the wait for a height by its time.
     assert end["time"] >= block.time_us + 2_000_000 or (bound_name == "height" and end["height"] >= to_height)
+
+
+def test_command_line_decodes_every_kind_of_block_content() -> None:
+    for case in json.loads((REPOSITORY / "vectors/contents.json").read_text())["blocks"][-1]["transactions"]:
+        command, expected = [BINARY, "tx", "decode", case["transaction"]], case["expected"]
+        text, output = (
+            subprocess.run(command + it, capture_output=True, text=True) for it in ([], ["--json"])
+        )
+        assert text.returncode == (0 if expected["payload"] or expected["isSkip"] else 1), text.stderr
+        payload, has_former_id = json.loads(output.stdout)["payload"], case["name"] == "former ID"
+        assert ("also names order 8" in text.stdout) == has_former_id
+        assert not has_former_id or payload.pop("formerIds")[0]["orderId"] == "8"
+        assert payload == expected["payload"]

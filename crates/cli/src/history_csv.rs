@@ -33,7 +33,7 @@ pub const COLUMN_NAMES: [&str; 22] = [
     "fee",
     "deposit",
     "refund",
-    "memo",
+    "memo_cell",
     "memo_hex",
     "description",
 ];
@@ -60,7 +60,7 @@ struct HistoryRow<'a> {
     fee: Option<String>,
     deposit: Option<String>,
     refund: Option<String>,
-    memo: String,
+    memo_cell: String,
     memo_hex: String,
     description: String,
 }
@@ -85,7 +85,7 @@ impl<'a> HistoryRow<'a> {
             ..Self::default()
         };
         if let Some(payload) = payload {
-            (row.memo, row.memo_hex) = (format_memo_cell(&payload.memo), hex::encode(&payload.memo));
+            (row.memo_cell, row.memo_hex) = (format_memo_cell(&payload.memo), hex::encode(&payload.memo));
             row.set_operation(units, &payload.operation);
         }
         row

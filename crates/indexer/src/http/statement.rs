@@ -20,8 +20,7 @@ use super::snapshot::{RowPage, Snapshot};
 use super::{ApiError, ApiResult, build_json_response};
 use crate::values::{Numeric, convert_to_timestamp};
 
-const CSV_HEADER: &str =
-    "time,kind,symbol,balance,amount,trading_fee,height,transaction_id,counterparty,trade_id,memo,memo_hex\n";
+const CSV_HEADER: &str = "time,kind,symbol,balance,amount,trading_fee,height,transaction_id,counterparty,trade_id,memo_cell,memo_hex\n";
 
 struct Statement {
     asset: AssetId,

@@ -235,7 +235,7 @@ async fn csv_statement_has_every_entry_in_display_units_and_keeps_memos_as_text(
     let amounts = Vec::from_iter(entries.iter().map(|entry| parse_amount(&entry["amount"])));
     assert_eq!(Vec::from_iter(rows.iter().map(|row| parse_cents(&row[4]))), amounts);
     let memos = std::collections::BTreeSet::from_iter(rows.iter().map(|row| &row[10]));
-    assert_eq!(memos, ["", "'=1+1", "'\\0\u{fffd}\\n\",\\u{3b}", "invoice"].into());
+    assert_eq!(memos, ["", "'=1+1", "'\\0\u{fffd}\\n\",\\u{3b}", "'invoice"].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
