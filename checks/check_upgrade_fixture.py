@@ -51,13 +51,18 @@ def check_answers(network: FixtureNetwork, node: Node, answers: Json) -> None:
 
 
 def check_resends(node: Node) -> None:
-    """Sends the last transactions of the old release again, which a validator has on its disk."""
+    """Sends the last transactions of the old release again, which a validator has on its disk.
+
+    They include replacements with a new ID, which it would refuse as new transactions.
+    """
     transactions = [item for block in fetch_contents(node, HALT_HEIGHT) for item in read_transactions(block)]
     results = node.call_method(
         "sendTransactions", transactions=[b64encode(it).decode() for it in transactions[-50:]]
     )
     statuses = {item["result"]["status"] if "result" in item else str(item) for item in results}
     require_equal(f"{node.home.name} confirms a resend of the last old transactions", statuses, {"confirmed"})
+    result = node.call_method("sendTransactionAndWait", transaction=b64encode(transactions[-1]).decode())
+    require_equal(f"{node.home.name} does so in sendTransactionAndWait", result["status"], "confirmed")
 
 
 def verify_archive(network: FixtureNetwork) -> int:

@@ -56,6 +56,11 @@ The model had no jump of the block time. Rust's signing is synchronous, so its p
 
 A clock that is minutes fast used to get every transaction refused, and now works. So the router, the expiry scan and the eviction of sessions compare windows with the capped time too.
 
+## A resend across the upgrade
+
+The upgrade fixture resends the old release's last transactions, which now include two renamings. The first version refused them as invalid while decoding, although they had executed.
+So the RPC server searches its blocks, after a read barrier, before it returns that refusal.
+
 ## What remains
 
 - **A signer without a client** has no verified time. Nodes refuse its early orders when it submits them early, but not once their window has begun, and its early cancel equals a scheduled one.

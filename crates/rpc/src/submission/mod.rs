@@ -93,6 +93,14 @@ fn decode_transaction(encoded: &Base64) -> Result<Transaction, RpcError> {
     decode().map_err(|error| ErrorKind::InvalidTransaction.with_message(error))
 }
 
+/// Returns the transaction if `decode_transaction` refuses only its new order ID. It may be in a block nevertheless, such as
+/// one from before rules version 7.
+fn decode_renaming(encoded: &Base64) -> Option<Transaction> {
+    let transaction = Transaction::from_bytes(&encoded.decode_bytes().ok()?).ok()?;
+    let result = jonquil_exchange::check_transaction(&transaction);
+    matches!(result, Err(jonquil_exchange::PayloadError::OrderIdChanged { .. })).then_some(transaction)
+}
+
 fn build_refusal_reply(transaction_count: usize, refusal: Refusal) -> oneshot::Receiver<Admission> {
     let (reply, receiver) = oneshot::channel();
     _ = reply.send(Admission::refuse_all(transaction_count, refusal));
@@ -182,6 +190,7 @@ impl Submissions {
         };
         let (mut indexes, mut transactions) =
             (Vec::with_capacity(encoded.len()), Vec::with_capacity(encoded.len()));
+        let mut renamings = Vec::new();
         for (index, item) in encoded.iter().enumerate() {
             if results[index].is_some() {
                 continue;
@@ -191,7 +200,10 @@ impl Submissions {
                     indexes.push(index);
                     transactions.push(transaction);
                 }
-                Err(error) => results[index] = Some(Err(error)),
+                Err(error) => {
+                    results[index] = Some(Err(error));
+                    renamings.extend(decode_renaming(item).map(|it| PossibleResend::from_invalid(index, it)));
+                }
             }
         }
         let registrations =
@@ -218,6 +230,7 @@ impl Submissions {
             self.resolve_missing_predecessors(encoded, &mut results, connection.get_options().has_outcomes)
                 .await;
         }
+        self.resolve_after_barrier(renamings, &mut results, connection.get_options().has_outcomes).await;
         if !resends.is_empty() {
             self.resolve_resends(Height(0), resends, &mut results, connection.get_options().has_outcomes)
                 .await;

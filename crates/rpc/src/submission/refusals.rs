@@ -23,6 +23,13 @@ pub struct PossibleResend {
     pub is_indexed: bool,
 }
 
+impl PossibleResend {
+    /// For a transaction whose final error stands unless a block has it.
+    pub fn from_invalid(index: usize, transaction: Transaction) -> Self {
+        Self { index, transaction, refusal: Refusal::InvalidSignature, is_indexed: true }
+    }
+}
+
 /// The refusals that depend on the other pending transactions of the session, which a node that lags gives to a committed one too.
 const SESSION_REFUSALS: [Refusal; 3] = [
     Refusal::Refused(AdmissionError::NonceConflict),
@@ -99,6 +106,16 @@ impl Submissions {
                 .then_some(PossibleResend { index, transaction, refusal, is_indexed: false })
         };
         let resends = Vec::from_iter(encoded.iter().enumerate().filter_map(build_resend));
+        self.resolve_after_barrier(resends, results, has_outcomes).await;
+    }
+
+    /// [`Self::resolve_resends`] at a height that has every earlier confirmation.
+    pub(super) async fn resolve_after_barrier(
+        &self,
+        resends: Vec<PossibleResend>,
+        results: &mut [Option<ItemResult>],
+        has_outcomes: bool,
+    ) {
         if resends.is_empty() {
             return;
         }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{ItemResult, ItemStatus, Submissions, decode_transaction};
+use super::{ItemResult, ItemStatus, Submissions, decode_renaming, decode_transaction};
 use crate::call_group::get_start_time;
 use crate::connection::Connection;
 use crate::memory::Json;
@@ -93,7 +93,8 @@ impl Submissions {
             return Err(ErrorKind::InvalidParams.with_message(message));
         }
         let deadline = get_start_time() + Duration::from_millis(timeout_ms);
-        let transaction = decode_transaction(&encoded)?;
+        let transaction =
+            decode_transaction(&encoded).or_else(|error| decode_renaming(&encoded).ok_or(error))?;
         let (id, expires_at) = (transaction.get_id(), transaction.get_window().expires_at);
         let has_outcomes = connection.get_options().has_outcomes;
         let mut waiter = self.commit_signals.add_waiter(id);
