@@ -12,6 +12,8 @@ and a proof needs a peer whose state has reached the end of that epoch. Each pee
 **Fix:** A node accepts a manifest whose decision equals that of its own checkpoint, which it has skipped only for its damaged history. It would have started from that checkpoint
 without any check, so this adds no trust. Once one node has restored it and executed the rest of the epoch, it proves the result to the others. Both earlier options looked for evidence from the peers, and overlooked the node's own.
 
+A node cannot restore from itself, so the fix needs two nodes with that checkpoint, as any restart with a damaged history does.
+
 **Rejected:**
 
 | Option | Obstacle |
