@@ -33,6 +33,8 @@ interface InvalidRun {
 const MAX_UNCONFIRMED_COUNT = 4096;
 const MIN_RESEND_DELAY_MS = 50;
 const MAX_TIMEOUT_FACTOR = 8;
+/** On a full link, a move would only add the resends and a second copy of each confirmation. */
+const CONGESTED_TIMEOUT_FACTOR = 4;
 /** The block time is polled once the oldest transaction has been submitted and valid for this long. */
 const OVERDUE_AGE_MS = 1000;
 const MIN_FEE_CHECK_INTERVAL_MS = 100;
@@ -268,7 +270,12 @@ export class SendQueue {
       now - Math.max(attempt.overdueAt ?? 0, Math.min(oldest.sentAt, attempt.expiredSentAt ?? now)),
       (this.reader.verifier.estimateChainTime() - oldest.transaction.validFrom) / 1000,
     );
-    if (waitMs < this.reader.settings.resendTimeoutMs * this.#timeoutFactor + this.reader.blockIntervalMs)
+    const minFactor = this.reader.pool.isCongested(attempt.endpoint) ? CONGESTED_TIMEOUT_FACTOR : 1;
+    if (
+      waitMs <
+      this.reader.settings.resendTimeoutMs * Math.max(this.#timeoutFactor, minFactor) +
+        this.reader.blockIntervalMs
+    )
       return;
     this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
     this.#timedOutAt = now;

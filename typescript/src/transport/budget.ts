@@ -1,9 +1,14 @@
 /** The two limits that keep a client from prolonging its own overload: on reads in flight, and on repeated calls. */
 
-/** A waiter returns false if it has reached its deadline before. */
-type Waiter = () => boolean;
+import { findPartitionPoint } from "../utilities.js";
 
-/** Resolves to true when the waiter that it appends to `waiters` is called, or to false at `deadline`. */
+interface Waiter {
+  queuedAt: number;
+  /** Returns false if the waiter has reached its deadline before. */
+  endWait(): boolean;
+}
+
+/** Resolves to true when the waiter that it appends to `waiters` ends, or to false at `deadline`. */
 function waitInQueue(waiters: Waiter[], deadline: number): Promise<boolean> {
   return new Promise((resolve) => {
     let isWaiting = true;
@@ -14,11 +19,12 @@ function waitInQueue(waiters: Waiter[], deadline: number): Promise<boolean> {
       },
       Math.max(deadline - performance.now(), 0),
     );
-    waiters.push(() => {
+    const endWait = () => {
       clearTimeout(timer);
       resolve(true);
       return isWaiting;
-    });
+    };
+    waiters.push({ queuedAt: performance.now(), endWait });
   });
 }
 
@@ -28,15 +34,25 @@ const MAX_WINDOW = 1024;
 const LATENCY_FACTOR = 1.25;
 const MAX_QUEUE_DELAY_MS = 50;
 const SMOOTHING_FACTOR = 1 / 8;
+/** During a backlog, the baseline is measured again after this many latencies, and at most once a second. */
+const BASELINE_LIFETIME_FACTOR = 4;
+const MIN_BASELINE_LIFETIME_MS = 1000;
+const BASELINE_SAMPLE_COUNT = 16;
+/** Below this latency, a measurement would delay the reads more than a wrong baseline does. */
+const MAX_UNCHECKED_LATENCY_MS = 200;
+/** Reads that have waited less go first, in their order. */
+const MAX_RECENT_WAIT_MS = 200;
 /** One permit in this many goes to the oldest read, which would otherwise starve beside a closed loop. */
 const OLDEST_READ_PERIOD = 8;
 
 /**
- * Limits the reads in flight to what the link and the process serve without a queue. The others wait here, where the newest
+ * Limits the reads in flight to what the link and the process serve without a queue. The others wait here, where recent ones
  * go first: after a pause, new reads have their normal latency at once, and the backlog uses the spare capacity.
  */
 export class ReadWindow {
   #size = MIN_WINDOW;
+  #permitCount = 0;
+  /** Lags behind `#permitCount` while the reads of a burst start. */
   #openCount = 0;
   #grantCount = 0;
   /** The moving averages of the reads in flight at the start of a read, and of its latency. */
@@ -44,30 +60,63 @@ export class ReadWindow {
   #latencyMs = 0;
   /** The latency with at most `MIN_WINDOW` reads in flight, which a smaller window cannot reduce. */
   #baselineMs = 0;
+  #baselineExpiresAt = 0;
+  /** Until this many further reads have measured the baseline, at most `MIN_WINDOW` are in flight. */
+  #missingSampleCount = 0;
   readonly #waiters: Waiter[] = [];
+
+  get hasBacklog(): boolean {
+    return this.#waiters.length > 0;
+  }
+
+  get #hasFreePermit(): boolean {
+    return this.#permitCount < (this.#missingSampleCount > 0 ? MIN_WINDOW : this.#size);
+  }
 
   /** Returns `undefined` if `read` cannot start before `deadline`. */
   async runRead<T>(read: () => Promise<T>, deadline: number): Promise<T | undefined> {
-    if (this.#openCount < this.#size) this.#openCount++;
+    if (this.#hasFreePermit) this.#permitCount++;
     else if (!(await waitInQueue(this.#waiters, deadline))) return undefined;
-    const [startedAt, openCount] = [performance.now(), this.#openCount];
+    const [startedAt, openCount, isSample] = [
+      performance.now(),
+      ++this.#openCount,
+      this.#missingSampleCount > 0,
+    ];
     try {
       return await read();
     } finally {
-      this.#recordLatency(performance.now() - startedAt, openCount);
+      this.#recordLatency(performance.now() - startedAt, openCount, isSample);
       this.#openCount--;
-      while (this.#waiters.length > 0 && this.#openCount < this.#size) {
-        const waiter = ++this.#grantCount % OLDEST_READ_PERIOD ? this.#waiters.pop() : this.#waiters.shift();
-        if (waiter?.()) this.#openCount++;
+      this.#permitCount--;
+      while (this.hasBacklog && this.#hasFreePermit) {
+        const recentAt = performance.now() - MAX_RECENT_WAIT_MS;
+        const recentIndex = findPartitionPoint(this.#waiters, ({ queuedAt }) => queuedAt < recentAt);
+        const index =
+          ++this.#grantCount % OLDEST_READ_PERIOD ? Math.min(recentIndex, this.#waiters.length - 1) : 0;
+        if (this.#waiters.splice(index, 1)[0]?.endWait()) this.#permitCount++;
         else this.#grantCount--;
       }
     }
   }
 
-  #recordLatency(latencyMs: number, openCount: number): void {
+  #recordLatency(latencyMs: number, openCount: number, isSample: boolean): void {
+    if (openCount <= MIN_WINDOW) this.#baselineMs += (latencyMs - this.#baselineMs) * SMOOTHING_FACTOR;
+    if (isSample) this.#missingSampleCount = Math.max(this.#missingSampleCount - 1, 0);
+    if (
+      isSample ||
+      !this.hasBacklog ||
+      this.#size === MIN_WINDOW ||
+      this.#latencyMs < MAX_UNCHECKED_LATENCY_MS
+    ) {
+      const lifetimeMs = Math.max(BASELINE_LIFETIME_FACTOR * this.#latencyMs, MIN_BASELINE_LIFETIME_MS);
+      this.#baselineExpiresAt = performance.now() + lifetimeMs;
+    } else if (performance.now() > this.#baselineExpiresAt) {
+      // Other traffic may have inflated the baseline, and the queue of a larger window would then hide its end.
+      this.#missingSampleCount = BASELINE_SAMPLE_COUNT;
+    }
+    if (isSample) return;
     this.#meanOpenCount += (openCount - this.#meanOpenCount) * SMOOTHING_FACTOR;
     this.#latencyMs += (latencyMs - this.#latencyMs) * SMOOTHING_FACTOR;
-    if (openCount <= MIN_WINDOW) this.#baselineMs += (latencyMs - this.#baselineMs) * SMOOTHING_FACTOR;
     this.#baselineMs = Math.min(this.#baselineMs, this.#latencyMs);
     // By Little's law, this is the observed throughput times the target latency.
     const targetMs = this.#baselineMs * LATENCY_FACTOR + MAX_QUEUE_DELAY_MS;
@@ -113,7 +162,7 @@ export class RetryBudget {
   }
 
   releaseWaiters(): void {
-    for (const waiter of this.#waiters.splice(0)) waiter();
+    for (const waiter of this.#waiters.splice(0)) waiter.endWait();
   }
 
   #addTokens(count: number): void {
@@ -122,7 +171,7 @@ export class RetryBudget {
     this.#tokenCount = Math.min(this.#tokenCount + count + refillCount, MAX_TOKEN_COUNT);
     this.#refilledAt = now;
     while (this.#waiters.length > 0 && this.#tokenCount >= 1)
-      if (this.#waiters.shift()?.()) this.#tokenCount--;
+      if (this.#waiters.shift()?.endWait()) this.#tokenCount--;
     clearTimeout(this.#timer);
     if (this.#waiters.length > 0) this.#timer = setTimeout(() => this.#addTokens(0), REFILL_INTERVAL_MS);
   }

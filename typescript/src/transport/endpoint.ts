@@ -33,6 +33,7 @@ export class Endpoint {
   /** The shortest time of any call, which no queue of the client can increase. */
   roundTripMs = Infinity;
   answerCount = 0;
+  answeredAt = -Infinity;
   /** Moves by `LATENCY_STEP_MS` toward the latency of each answer. */
   #medianLatencyMs = 0;
   #suspensionMs = MIN_SUSPENSION_MS;
@@ -92,6 +93,7 @@ export class Endpoint {
       return new Connection(socket, this.#settings.connectTimeoutMs, (durationMs) => {
         this.roundTripMs = Math.min(this.roundTripMs, durationMs);
         this.answerCount++;
+        this.answeredAt = performance.now();
         this.#medianLatencyMs += Math.sign(durationMs - this.#medianLatencyMs) * LATENCY_STEP_MS;
       });
     } catch (cause) {

@@ -74,6 +74,11 @@ export class EndpointPool {
     return selected;
   }
 
+  /** Whether reads wait in the client while `endpoint` answers, so that its delay may be the client's own. */
+  isCongested(endpoint: Endpoint): boolean {
+    return this.#window.hasBacklog && performance.now() - endpoint.answeredAt < this.settings.resendTimeoutMs;
+  }
+
   isExhausted(tried: Set<Endpoint>): boolean {
     return tried.size === this.endpoints.length;
   }

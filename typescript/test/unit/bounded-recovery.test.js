@@ -8,7 +8,7 @@ import { advanceClock, freezeClock, mockMonotonicClock } from "../support/clock.
 import { collectUpdates, createDeferred, waitUntil } from "../support/helpers.js";
 import { MockChain } from "../support/mock-chain.js";
 import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
-import { key, transfer } from "../support/sessions.js";
+import { key, PENDING, transfer } from "../support/sessions.js";
 
 const MIN_WINDOW = 32;
 const MAX_TOKEN_COUNT = 256;
@@ -24,22 +24,27 @@ const sumCalls = (nodes, method) => nodes.reduce((sum, node) => sum + node.count
 const withholdAnswer = () => new Promise(() => {});
 
 describe("a burst of reads", () => {
-  test("has one window in flight, and then the newest go first", async () => {
-    mockMonotonicClock(true);
+  test("has one window in flight, and then the recent ones go first", async () => {
+    const advanceMonotonicClock = mockMonotonicClock(true);
     const gate = createDeferred();
     const node = await startNode(chain, {
       getBlock: () => gate.promise.then(() => chain.tip.answer),
       getAccount: () => chain.proveState(),
     });
     const client = createClient([node]);
-    const reads = [...repeatCall(1000, () => client.getBlock()), client.getBalances(key.address)];
+    const reads = repeatCall(1000, () => client.getBlock());
+    advanceMonotonicClock(1000);
+    reads.push(client.getBalances(key.address), client.getStatus());
     await waitUntil(() => node.calls.length >= MIN_WINDOW);
     await sleepFor(100);
     expect(node.calls).toHaveLength(MIN_WINDOW);
     gate.resolve();
     await Promise.all(reads);
-    expect(node.calls).toHaveLength(1001);
-    expect(node.calls[MIN_WINDOW].method).toBe("getAccount");
+    expect(node.calls).toHaveLength(1002);
+    expect(node.calls.slice(MIN_WINDOW, MIN_WINDOW + 2).map(({ method }) => method)).toEqual([
+      "getAccount",
+      "getStatus",
+    ]);
   });
 
   test("fails locally at its deadline, without a call", async () => {
@@ -93,22 +98,25 @@ describe("a burst of reads", () => {
   });
 });
 
-/** Runs `count` reads over a link with `roundTripMs`, which serves one per `serviceMs`. Returns the last ones' window. */
-async function simulateWindow(roundTripMs, serviceMs, count = 5000) {
+/**
+ * Runs a backlog of reads over a link with `roundTripMs`, which serves one per `serviceMs`. Other traffic delays the first
+ * 200 by `initialDelayMs`. Returns the most reads in flight near the end.
+ */
+async function simulateWindow(roundTripMs, serviceMs, initialDelayMs = 0, count = 12_000) {
   const advanceMonotonicClock = mockMonotonicClock(true);
   const [readWindow, openReads] = [new ReadWindow(), []];
-  let idleAt = 0;
+  let [idleAt, readCount] = [0, 0];
   const readValue = () =>
     new Promise((resolve) => {
       idleAt = Math.max(idleAt, performance.now()) + serviceMs;
-      openReads.push({ resolve, answerAt: idleAt + roundTripMs });
+      openReads.push({ resolve, answerAt: idleAt + roundTripMs + (++readCount <= 200 ? initialDelayMs : 0) });
     });
   const reads = repeatCall(count + 2000, () => readWindow.runRead(readValue, performance.now() + 1e9));
-  let openCount;
+  let openCount = 0;
   for (let index = 0; openReads.length > 0; index++) {
-    if (index === count) openCount = openReads.length;
+    if (index > count - 2000 && index < count) openCount = Math.max(openCount, openReads.length);
     const { resolve, answerAt } = openReads.shift();
-    advanceMonotonicClock(answerAt - performance.now());
+    advanceMonotonicClock(Math.max(answerAt - performance.now(), 0));
     resolve(true);
     await new Promise(setImmediate);
   }
@@ -118,12 +126,32 @@ async function simulateWindow(roundTripMs, serviceMs, count = 5000) {
 
 test.each([
   ["a near, full link", 2, 2, MIN_WINDOW, 80],
+  ["that link after other traffic", 2, 2, MIN_WINDOW, 80, 500],
   ["a distant link", 200, 1, 200, 400],
   ["a slow node", 1900, 0.01, 1000, 1024],
-])("the window fits %s", async (_, roundTripMs, serviceMs, minCount, maxCount) => {
-  const openCount = await simulateWindow(roundTripMs, serviceMs);
+])("the window fits %s", async (_, roundTripMs, serviceMs, minCount, maxCount, initialDelayMs) => {
+  const openCount = await simulateWindow(roundTripMs, serviceMs, initialDelayMs);
   expect(openCount).toBeGreaterThanOrEqual(minCount);
   expect(openCount).toBeLessThanOrEqual(maxCount);
+});
+
+test("a session stays longer at an endpoint that answers while reads wait in the client", async () => {
+  const advanceMonotonicClock = mockMonotonicClock(true);
+  const active = await startNode(chain, { getAccount: withholdAnswer, sendTransactions: () => [PENDING] });
+  const standby = await startNode(chain);
+  const client = createClient([active, standby], { resendTimeoutMs: 1000 });
+  const outcome = client.openSession(key).submitOperation(transfer);
+  await waitUntil(() => active.countCalls("sendTransactions") > 0);
+  void Promise.allSettled(repeatCall(2000, () => client.getBalances(key.address)));
+  for (let index = 0; index < 4; index++) {
+    advanceMonotonicClock(400);
+    void client.openSession(key).submitOperation(transfer);
+    await waitUntil(() => active.countCalls("sendTransactions") > index + 1);
+    await sleepFor(100);
+  }
+  expect(standby.countCalls("sendTransactions")).toBe(0);
+  advanceMonotonicClock(2500);
+  expect((await outcome).status).toBe("confirmed");
 });
 
 describe("a call does not time out", () => {
