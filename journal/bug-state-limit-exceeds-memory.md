@@ -10,6 +10,8 @@ manual states the requirement. It compares with the machine's memory, not with t
 **Still open.** A lower default for new chains was considered. An 8 GB validator holds a limit of 16 million with nothing else in memory, while 10 million accounts with two balances and 2 million orders need 24 million.
 No default fits both, and the limit is part of the rules, so it cannot follow one machine. Refusing to start would stop chains whose state is far below it. The operators must set `max_state_entries` for their smallest validator.
 
-**Test.** `default_limit_exceeds_8_gigabytes_only_on_a_validator` in `crates/node/src/memory_check.rs`.
+**Later.** With [one copy of the state](one-state-pipeline.md) the default needs 7.5 GB, and the check adds 1 GB for the rest of the node.
+
+**Test.** `default_limit_needs_8500_megabytes` in `crates/node/src/memory_check.rs`.
 
 **Cost.** None.

@@ -81,8 +81,13 @@ impl Application for Exchange {
         crate::funding::sum_debits(block, rates)
     }
 
-    fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<FeeVerdict> {
-        crate::funding::find_unpaid(state, ancestors, block)
+    fn find_unpaid(
+        state: &State,
+        ancestors: &[(&Block, &BlockDebits)],
+        block: &Block,
+        overlay: &mut OverlayBuilder<'_>,
+    ) -> Vec<FeeVerdict> {
+        crate::funding::find_unpaid(state, ancestors, block, overlay)
     }
 
     fn find_changed_grants(ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {

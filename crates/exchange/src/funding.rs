@@ -342,26 +342,25 @@ pub(crate) fn find_uncertain(
     items.map(|(is_covered, item)| !(is_covered && (is_fee_current || item.is_skip()))).collect()
 }
 
-/// The bounds settle nearly every block with one read per payer. If they leave a fee in doubt, the blocks are
+/// The bounds settle nearly every block with one read per payer. If they leave a fee in doubt, the block is
 /// executed, because only that shows what a cancel releases or a trade credits.
 pub(crate) fn find_unpaid(
     state: &State,
     ancestors: &[(&Block, &BlockDebits)],
     block: &Block,
+    overlay: &mut OverlayBuilder<'_>,
 ) -> Vec<FeeVerdict> {
     let covered_flags = check_bounds(state, ancestors, block);
     if is_fee_current(ancestors) && !covered_flags.contains(&false) {
         return vec![FeeVerdict::Paid; covered_flags.len()];
     }
-    let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
-    ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));
     let mut verdicts = DraftVerdicts::new(Exchange::is_removal);
     // The transactions after the last uncovered one pay, and their effects change no verdict.
     let mut remaining_count = covered_flags
         .iter()
         .rposition(|is_covered| !is_covered || !is_fee_current(ancestors))
         .map_or(0, |index| index + 1);
-    Exchange::execute_filtered_block(block, &mut overlay, |transaction, execute_transaction| {
+    Exchange::execute_filtered_block(block, overlay, |transaction, execute_transaction| {
         verdicts.check_transaction(transaction, || {
             if remaining_count > 0 { execute_transaction() } else { FeeVerdict::Paid }
         });

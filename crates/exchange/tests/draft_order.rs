@@ -136,7 +136,7 @@ fn transaction_that_is_not_uncertain_pays_whatever_credits_an_overdraft_gets() {
         let (parent, draft) = (draw_block(10), draw_block(20));
         let debits = chain.sum_debits(&parent);
         let uncertain_flags = Exchange::find_uncertain(&chain.state, &[(&parent, &debits)], &draft);
-        let verdicts = Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft);
+        let verdicts = support::find_unpaid(&chain.state, &[(&parent, &debits)], &draft);
         chain.commit_block(&parent);
         let draft = chain.build_raw_block(draft.get_transactions().to_vec());
         for (index, receipt) in chain.commit_block(&draft).into_iter().enumerate() {
@@ -202,7 +202,7 @@ fn transactions_within_their_fee_bounds_pay_in_any_order_after_the_added_block()
             requests.shuffle(&mut rng);
             let draft = build_draft(&chain, 10, requests);
             assert_eq!(
-                Exchange::find_unpaid(&chain.state, &[(&parent, &debits)], &draft),
+                support::find_unpaid(&chain.state, &[(&parent, &debits)], &draft),
                 [Paid; 5],
                 "seed {seed}"
             );

@@ -115,7 +115,7 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
         let (state, parent) = (chain.state.clone(), chain.build_block(draw_requests()));
         chain.commit_block(&parent);
         let draft = chain.build_block(draw_requests());
-        let verdicts = Exchange::find_unpaid(&state, &[(&parent, &chain.sum_debits(&parent))], &draft);
+        let verdicts = support::find_unpaid(&state, &[(&parent, &chain.sum_debits(&parent))], &draft);
         for (transaction, verdict) in draft.get_transactions().iter().zip(verdicts) {
             let is_dropped = verdict != Paid;
             let previous_fees = read_fees(&chain);

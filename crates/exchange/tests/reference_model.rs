@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use jonquil_exchange::FailureReason::*;
 use jonquil_exchange::*;
-use jonquil_state::OverlayTree;
+use jonquil_state::{OverlayTree, WriteSetTree};
 use jonquil_types::{Address, Block, Height, RulesVersion, Timestamp};
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
@@ -1441,10 +1441,11 @@ fn receipts_and_state_match_the_reference_model() {
             committed_blocks.push((Arc::new(block), chain.state.get_result_hash()));
         }
         // The same blocks, each executed on its undecided parent.
-        let mut tree = OverlayTree::default();
+        let (write_sets, mut overlays) = (WriteSetTree::default(), OverlayTree::default());
         for (block, result_hash) in committed_blocks.iter().filter(|_| deposit == 1) {
-            let output = tree.execute_block::<Exchange>(block, &genesis_state).unwrap();
-            assert_eq!(output.result.compute_hash(), *result_hash);
+            let writes = write_sets.execute_block::<Exchange>(block, &mut &genesis_state).unwrap();
+            let overlay = overlays.compute_roots(block, &writes, &genesis_state).unwrap();
+            assert_eq!(overlay.get_decision().result_hash, *result_hash);
         }
     };
     let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {

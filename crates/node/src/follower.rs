@@ -19,10 +19,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::backend::SubmissionSink;
 use crate::engine_thread::Clock;
+use crate::execution::{ExecutionStage, spawn_execution};
 use crate::follower_thread::FollowerPorts;
 use crate::node::{NodeBase, Observers, Role};
 use crate::threads::ThreadPriority::Normal;
-use crate::workers::{ExecutionStage, spawn_backfill, spawn_execution, spawn_storage};
+use crate::workers::{spawn_backfill, spawn_storage};
 use crate::{KeylessHome, Node};
 
 /// A load balancer that has not noticed a restart retries elsewhere after a closed port, but not after a refusal.

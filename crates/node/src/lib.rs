@@ -14,6 +14,7 @@ mod block_verifier;
 mod config;
 mod cpu_quota;
 mod engine_thread;
+mod execution;
 mod feed;
 mod follower;
 mod follower_thread;
@@ -42,8 +43,8 @@ mod workers;
 pub mod queues {
     pub use crate::block_verifier::REPAIR_BATCH_SIGNATURES;
     pub use crate::engine_thread::STATUS_INTERVAL;
+    pub use crate::execution::MAX_EXECUTION_HELPERS;
     pub use crate::inbox::{Input, Lane, Lanes};
-    pub use crate::workers::MAX_EXECUTION_HELPERS;
 }
 
 pub use archiving::ArchiveService;

@@ -121,7 +121,7 @@ impl NodeBase {
         workers: &Workers<Exchange>,
         Role { region, admission, read_barrier, send_read_probe, add_counters, close_queues, validator }: Role,
     ) -> Result<(Node, Observers)> {
-        check_state_limit(&workers.committed_state.read_committed().state, validator.is_some());
+        check_state_limit(&workers.committed_state.read_committed().state);
         let feed_server = self.follower_feed.server.clone();
         let add_counters: CounterSource = Box::new(move |counters| {
             add_counters(counters);

@@ -22,14 +22,15 @@ use jonquil_types::{
     BlockId, BlockRecord, CachingVerifier, Certificate, Evidence, SigningState, Transaction, ValidatorIndex,
 };
 use jonquil_workers::{
-    BackfillWorker, BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker,
-    FeeWorker, ServingWorker, VoteLogWorker, Workers,
+    BackfillWorker, BlockLogWorker, CheckpointJob, CheckpointWorker, FeeWorker, ServingWorker, VoteLogWorker,
+    Workers,
 };
 
 use crate::ResponseFilter;
 use crate::block_verifier::BlockVerifier;
 use crate::config::{compute_sync_rate, count_cores};
 use crate::engine_thread::queue_message;
+use crate::execution::{ExecutionStage, spawn_execution};
 use crate::inbox::{Inbox, Input, Lane};
 use crate::monitoring::{Monitor, set_slow_fsync_handler};
 use crate::request_queue::RequestQueue;
@@ -39,12 +40,10 @@ use crate::watchdog::receive_jobs;
 
 /// Capacity of the queues whose jobs hold a block. When one is full the engine waits: a slow disk or a slow
 /// execution must slow the node, not fill its memory.
-const MAX_QUEUED_BLOCK_JOBS: usize = 128;
+pub(crate) const MAX_QUEUED_BLOCK_JOBS: usize = 128;
 /// Capacity of the queues whose jobs hold no block. Sync requests and evidence that find it full are dropped
 /// and counted; for the rest the engine waits.
 const MAX_QUEUED_SMALL_JOBS: usize = 1024;
-/// The serial part of execution leaves little for more to gain.
-pub const MAX_EXECUTION_HELPERS: usize = 3;
 /// The execution thread waits for a full queue, which is drained between any two chunks.
 const MAX_QUEUED_CHECKPOINTS: usize = 4;
 /// Limit on the pages for all peers together, so that requests cannot fill the uplink.
@@ -88,15 +87,6 @@ pub(crate) struct WorkerContext {
     pub(crate) page_port: ServingPort,
 }
 
-/// The execution worker with the consumers of its results.
-pub(crate) struct ExecutionStage {
-    pub(crate) worker: ExecutionWorker<Exchange>,
-    pub(crate) checkpoints: Sender<CheckpointJob>,
-    pub(crate) feed: Feed,
-    pub(crate) monitor: Arc<Monitor>,
-    pub(crate) publisher: Publisher,
-}
-
 type StorageQueues = (Sender<(u64, BlockRecord)>, Sender<CheckpointJob>);
 
 /// Starts the threads that write the block log and the checkpoints.
@@ -118,20 +108,6 @@ pub(crate) fn spawn_storage(
         run_checkpoints(checkpoint, &jobs, heartbeat, handle_event)
     })?;
     Ok((record_sender, job_sender))
-}
-
-pub(crate) fn spawn_execution(
-    threads: &mut ThreadSet,
-    mut stage: ExecutionStage,
-    handle_event: impl Fn(Event) + Send + 'static,
-) -> Result<Sender<ExecutionJob>> {
-    let (queue, jobs) = bounded(MAX_QUEUED_BLOCK_JOBS);
-    // At a lower priority, the RPC threads that refuse a flood would starve it, and with it the precommits.
-    threads.spawn_watched_thread("execution", Normal, move |heartbeat| {
-        start_execution_helpers()?;
-        receive_jobs(&jobs, heartbeat).try_for_each(|job| stage.perform_job(job, &handle_event))
-    })?;
-    Ok(queue)
 }
 
 pub(crate) fn spawn_backfill(
@@ -330,50 +306,6 @@ fn run_block_log(
         if let Some(event) = worker.write_batch(&mut queue)? {
             handle_event(event);
         }
-    }
-}
-
-/// Lets the calling thread share the roots and the writes of large blocks among the host's cores.
-fn start_execution_helpers() -> Result<()> {
-    Ok(jonquil_state::start_helper_threads((count_cores() - 1).min(MAX_EXECUTION_HELPERS))?)
-}
-
-impl ExecutionStage {
-    pub(crate) fn perform_job(
-        &mut self,
-        job: ExecutionJob,
-        mut handle_event: impl FnMut(Event),
-    ) -> Result<()> {
-        self.publisher.publish_job(&job);
-        let executed_block = if let ExecutionJob::Execute(block) = &job { Some(block.clone()) } else { None };
-        for outcome in self.worker.handle_job(job)? {
-            match outcome {
-                ExecutionOutcome::Event(event) => handle_event(event),
-                ExecutionOutcome::Committed(committed) => {
-                    self.monitor.metrics.observe_commit(&committed.block);
-                    self.feed.publish_block(jonquil_rpc::CommittedBlock {
-                        certificate: committed.certified.certificate.clone(),
-                        block: committed.block,
-                        output: committed.output,
-                        receipt_tree: committed.receipt_tree,
-                    })
-                }
-                ExecutionOutcome::Restored(certified) => {
-                    tracing::info!(height = %certified.header.height, "restored the state from a snapshot");
-                    self.feed.publish_restore(certified.header.height);
-                }
-                // The queue is closed only after a failure, which its thread reports.
-                ExecutionOutcome::Checkpoint(job) => _ = self.checkpoints.send(job),
-            }
-        }
-        if let Some(block) = executed_block
-            && let Some((output, receipt_tree)) =
-                self.worker.get_overlays().get_unproven_receipts(block.get_id())
-        {
-            self.feed.publish_execution(jonquil_rpc::ExecutedBlock { block, output, receipt_tree });
-        }
-        self.worker.prepare_next_block();
-        Ok(())
     }
 }
 

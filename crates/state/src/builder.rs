@@ -2,12 +2,13 @@
 
 use crate::entry_cache::{Access, EntryCache, EntryIndex, Span};
 use crate::key_order::KeyOrder;
+use crate::parent_view::ParentView;
 use crate::record::is_within_limits;
 use crate::state::State;
 
-/// Buffers the writes of one block. Reads see those writes, and the committed state behind them.
+/// Buffers the writes of one block. Reads see those writes, and the state of the block's parent behind them.
 pub struct OverlayBuilder<'a> {
-    pub(crate) state: &'a State,
+    pub(crate) parent: ParentView<'a>,
     pub(crate) cache: EntryCache,
     key_order: KeyOrder,
     /// The value that each write since the savepoint replaced, oldest first. `None` without a savepoint.
@@ -22,17 +23,21 @@ impl<'a> OverlayBuilder<'a> {
 
     /// Allocates for `key_count` distinct keys.
     pub fn with_capacity(state: &'a State, key_count: usize) -> Self {
-        Self::with_cache(state, key_count, EntryCache::with_capacity(key_count, false))
+        Self::from_parent(ParentView::from_state(state), key_count)
     }
 
-    fn with_cache(state: &'a State, key_count: usize, cache: EntryCache) -> Self {
-        let (key_order, entry_count) = (KeyOrder::with_capacity(key_count), state.get_entry_count());
-        Self { state, cache, key_order, undo_log: None, entry_count }
+    pub(crate) fn from_parent(parent: ParentView<'a>, key_count: usize) -> Self {
+        Self::with_cache(parent, key_count, EntryCache::with_capacity(key_count, false))
+    }
+
+    fn with_cache(parent: ParentView<'a>, key_count: usize, cache: EntryCache) -> Self {
+        let (key_order, entry_count) = (KeyOrder::with_capacity(key_count), parent.get_entry_count());
+        Self { parent, cache, key_order, undo_log: None, entry_count }
     }
 
     /// Returns a builder for exactly one block.
-    pub(crate) fn for_block(state: &'a State, key_count: usize) -> Self {
-        Self::with_cache(state, key_count, EntryCache::with_capacity(key_count, true))
+    pub(crate) fn for_block(parent: ParentView<'a>, key_count: usize) -> Self {
+        Self::with_cache(parent, key_count, EntryCache::with_capacity(key_count, true))
     }
 
     /// Allocates for `key_count` further keys.
@@ -47,8 +52,8 @@ impl<'a> OverlayBuilder<'a> {
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
         match self.cache.find_entry(key) {
-            Some(entry) => self.cache.get_value(self.state, entry),
-            None => self.state.get_value(key),
+            Some(entry) => self.cache.get_value(&self.parent, entry),
+            None => self.parent.get_value(key),
         }
     }
 
@@ -56,7 +61,7 @@ impl<'a> OverlayBuilder<'a> {
     /// in a large state is a chain of cache misses, and a batch of a few hundred keys overlaps them.
     pub fn prefetch_keys(&mut self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) {
         self.cache.load_entries(
-            self.state,
+            &mut self.parent,
             &Vec::from_iter(keys.into_iter().filter(|key| is_within_limits(key.as_ref(), &[]))),
             Access::Bytes,
         );
@@ -69,7 +74,7 @@ impl<'a> OverlayBuilder<'a> {
         self.update_value(key, |_| Some(value));
     }
 
-    /// Like [`Self::put_value`] for a `key` that the caller knows to be absent; it reads no committed state.
+    /// Like [`Self::put_value`] for a `key` that the caller knows to be absent; it does not read the parent's state.
     ///
     /// # Panics
     /// As `put_value` does. If `key` is present, this call or [`execute_block`](crate::execute_block) may panic.
@@ -94,7 +99,7 @@ impl<'a> OverlayBuilder<'a> {
         key: &[u8],
         update: impl FnOnce(Option<&[u8]>) -> Option<V>,
     ) {
-        let index = self.cache.load_entry(self.state, key, Access::Bytes);
+        let index = self.cache.load_entry(&self.parent, key, Access::Bytes);
         match &update(self.get_entry_value(index)) {
             Some(value) => self.write_entry(key, index, value.as_ref()),
             None => self.delete_entry(key, index),
@@ -103,7 +108,7 @@ impl<'a> OverlayBuilder<'a> {
 
     #[inline]
     pub(crate) fn get_entry_value(&self, index: EntryIndex) -> Option<&[u8]> {
-        self.cache.get_value(self.state, self.cache.get_entry(index))
+        self.cache.get_value(&self.parent, self.cache.get_entry(index))
     }
 
     /// Records that the entry of a typed table has become present or absent.
@@ -142,7 +147,7 @@ impl<'a> OverlayBuilder<'a> {
 
     fn save_value(&mut self, index: EntryIndex) {
         if let Some(undo_log) = &mut self.undo_log {
-            undo_log.push((index, self.cache.detach_value(self.state, index)));
+            undo_log.push((index, self.cache.detach_value(&self.parent, index)));
         }
     }
 
@@ -172,9 +177,6 @@ impl<'a> OverlayBuilder<'a> {
         start: &[u8],
     ) -> impl Iterator<Item = (&'b [u8], &'b [u8])> + use<'a, 'b> {
         assert!(start.starts_with(prefix), "the start {start:02x?} lacks the prefix {prefix:02x?}");
-        self.key_order.sort_in_changes(self.state, &self.cache, prefix);
-        self.key_order
-            .iter_entries(self.state, &self.cache, start)
-            .take_while(move |(key, _)| key.starts_with(prefix))
+        self.key_order.iter_entries(&self.parent, &self.cache, prefix, start)
     }
 }

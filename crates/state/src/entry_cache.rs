@@ -1,7 +1,7 @@
 //! The keys that one block has touched, with their current values.
 //!
-//! A key is looked up in the state once per block. Its slot and its index hash stay in its entry, for
-//! the delta and for `State::apply_overlay`.
+//! A key is looked up in the parent's state once per block. Its origin and its index hash stay in its entry, for
+//! the descendants, for the delta and for `State::apply_overlay`.
 
 use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
@@ -10,6 +10,7 @@ use hashbrown::DefaultHashBuilder;
 use prefetch_index::prefetch_index;
 
 use crate::index::{KeyHash, hash_key};
+use crate::parent_view::{AncestorChange, ParentView};
 use crate::record::{Slot, is_within_limits};
 use crate::slot_table::SlotTable;
 use crate::state::State;
@@ -20,7 +21,7 @@ pub(crate) type EntryIndex = u32;
 /// A typical key with its value; it sizes the byte buffer.
 const EXPECTED_ENTRY_BYTES: usize = 64;
 
-/// Every call must pass the same state.
+/// Every call must pass the same parent.
 pub(crate) struct EntryCache {
     /// Seeded anew for each block. Nothing iterates over `table`, so the seed affects no result.
     hasher: DefaultHashBuilder,
@@ -32,15 +33,25 @@ pub(crate) struct EntryCache {
     /// Whether `table` omits the new entries of typed tables, which find them by their own rows. Only a cache that
     /// no reader uses after those tables may.
     omits_typed_entries: bool,
+    /// A buffer of `read_entries`.
+    ancestor_reads: Vec<(EntryIndex, usize)>,
 }
 
 pub(crate) struct Entry {
     pub key: Span,
     pub value: Span,
     pub hash: KeyHash,
-    /// `None` if the committed state does not have the key.
-    pub slot: Option<Slot>,
+    pub origin: Origin,
     pub status: Status,
+}
+
+/// Where the parent's state has a key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Absent,
+    Slot(Slot),
+    /// In the slot that an ancestor allocates, which may not be known yet. It holds the low bits of that block's height.
+    InsertedAt(u32),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,7 +59,27 @@ pub(crate) enum Status {
     Absent,
     /// Has its committed value, which only the state holds.
     Unchanged,
+    /// Has a copy of the value that an undecided ancestor has written.
+    Inherited,
     Written,
+}
+
+impl Entry {
+    #[inline]
+    pub fn is_present(&self) -> bool {
+        self.status != Status::Absent
+    }
+
+    /// Whether the block has written the key, or deleted it from the parent's state.
+    #[inline]
+    pub fn is_changed(&self) -> bool {
+        self.status == Status::Written || !self.is_present() && self.origin != Origin::Absent
+    }
+
+    #[inline]
+    fn get_slot(&self) -> Option<Slot> {
+        if let Origin::Slot(slot) = self.origin { Some(slot) } else { None }
+    }
 }
 
 /// How the application reads and writes an entry.
@@ -94,6 +125,7 @@ impl EntryCache {
             entries: Vec::with_capacity(entry_count),
             bytes: Vec::with_capacity(entry_count * EXPECTED_ENTRY_BYTES),
             omits_typed_entries,
+            ancestor_reads: Vec::new(),
         }
     }
 
@@ -127,11 +159,11 @@ impl EntryCache {
     }
 
     #[inline]
-    pub fn get_value<'a>(&'a self, state: &'a State, entry: &Entry) -> Option<&'a [u8]> {
+    pub fn get_value<'a>(&'a self, parent: &'a ParentView, entry: &Entry) -> Option<&'a [u8]> {
         match entry.status {
             Status::Absent => None,
-            Status::Unchanged => entry.slot.map(|slot| state.records.get_record(slot).value),
-            Status::Written => Some(self.get_bytes(entry.value)),
+            Status::Unchanged => Some(parent.get_state().records.get_record(entry.get_slot()?).value),
+            Status::Inherited | Status::Written => Some(self.get_bytes(entry.value)),
         }
     }
 
@@ -159,7 +191,7 @@ impl EntryCache {
                 key,
                 value: Span::default(),
                 hash,
-                slot: None,
+                origin: Origin::Absent,
                 status: Status::Absent,
             });
             if access == Access::Bytes || !self.omits_typed_entries {
@@ -170,29 +202,69 @@ impl EntryCache {
         })
     }
 
-    /// Reads the new entries from `first_index` on from `state`, in one pass per dependent memory access.
-    fn read_entries(&mut self, state: &State, first_index: usize) {
-        let entries = &mut self.entries[first_index..];
-        entries.iter().for_each(|entry| state.index.prefetch_bucket(entry.hash));
-        entries.iter_mut().for_each(|entry| entry.slot = state.index.find_candidate(entry.hash));
-        state.records.prefetch_records(entries.iter().filter_map(|entry| entry.slot));
-        for entry in entries.iter_mut().filter(|entry| entry.slot.is_some()) {
-            entry.slot = state.index.find_slot(&state.records, &self.bytes[entry.key.to_range()], entry.hash);
-            entry.status = entry.slot.map_or(Status::Absent, |_| Status::Unchanged);
+    /// Reads the new entries from `first_index` on from `parent`, in one pass per dependent memory access.
+    fn read_entries(&mut self, parent: &ParentView, first_index: usize) {
+        let State { index, records, .. } = parent.get_state();
+        let Self { entries, bytes, ancestor_reads, .. } = self;
+        let entries = &mut entries[first_index..];
+        ancestor_reads.clear();
+        for (entry, offset) in entries.iter_mut().zip(0..) {
+            let ancestor_index = parent.find_first_candidate(entry.hash);
+            if let Some(ancestor) = parent.ancestors.get(ancestor_index) {
+                ancestor.prefetch_bucket(entry.hash);
+                ancestor_reads.push((offset, ancestor_index));
+                entry.status = Status::Inherited;
+            } else {
+                index.prefetch_bucket(entry.hash);
+            }
+        }
+        let find_candidate = |entries: &[Entry], &(offset, ancestor_index): &(EntryIndex, usize)| {
+            let ancestor = parent.ancestors[ancestor_index];
+            Some((ancestor, ancestor.find_candidate(entries[offset as usize].hash)?))
+        };
+        for entry in entries.iter_mut().filter(|entry| !entry.is_present()) {
+            entry.origin = index.find_candidate(entry.hash).map_or(Origin::Absent, Origin::Slot);
+        }
+        for (_, candidate) in ancestor_reads.iter().filter_map(|read| find_candidate(entries, read)) {
+            prefetch_index(std::slice::from_ref(candidate), 0);
+        }
+        records.prefetch_records(entries.iter().filter_map(Entry::get_slot));
+        for (ancestor, candidate) in ancestor_reads.iter().filter_map(|read| find_candidate(entries, read)) {
+            ancestor.writes.cache.prefetch_bytes(candidate.key);
+            ancestor.writes.cache.prefetch_bytes(candidate.value);
+        }
+        let read_committed = |entry: &mut Entry, bytes: &[u8]| {
+            (entry.origin, entry.status) =
+                match index.find_slot(records, &bytes[entry.key.to_range()], entry.hash) {
+                    Some(slot) => (Origin::Slot(slot), Status::Unchanged),
+                    None => (Origin::Absent, Status::Absent),
+                };
+        };
+        entries.iter_mut().filter(|it| it.get_slot().is_some()).for_each(|it| read_committed(it, bytes));
+        for &(offset, ancestor_index) in &*ancestor_reads {
+            let entry = &mut entries[offset as usize];
+            match parent.find_change(&bytes[entry.key.to_range()], entry.hash, ancestor_index) {
+                Some(AncestorChange { value: Some(value), origin }) => {
+                    (entry.origin, entry.value) = (origin, Span::append_bytes(bytes, value));
+                }
+                Some(_) => entry.status = Status::Absent,
+                None => read_committed(entry, bytes),
+            }
         }
     }
 
-    /// Like `load_entry`, but assumes on first use that the committed state does not have `key`.
+    /// Like `load_entry`, but assumes on first use that the parent's state does not have `key`.
     pub fn load_absent_entry(&mut self, key: &[u8], access: Access) -> EntryIndex {
         self.find_or_insert_entry(key, self.compute_fingerprint(key), access)
     }
 
     /// Returns the entry of `key`, and reads it on first use.
-    pub fn load_entry(&mut self, state: &State, key: &[u8], access: Access) -> EntryIndex {
+    pub fn load_entry(&mut self, parent: &ParentView, key: &[u8], access: Access) -> EntryIndex {
         let entry_count = self.entries.len();
         let index = self.find_or_insert_entry(key, self.compute_fingerprint(key), access);
         if index as usize == entry_count {
-            self.read_entries(state, entry_count);
+            parent.get_state().index.prefetch_bucket(self.get_entry(index).hash);
+            self.read_entries(parent, entry_count);
         }
         index
     }
@@ -214,30 +286,40 @@ impl EntryCache {
     }
 
     /// Loads `keys` in one pass per dependent memory access, so that the cache misses of a pass overlap.
-    pub fn load_entries(
+    pub fn load_entries<K: AsRef<[u8]>>(
         &mut self,
-        state: &State,
-        keys: &[impl AsRef<[u8]>],
+        parent: &mut ParentView,
+        keys: &[K],
         access: Access,
     ) -> Vec<EntryIndex> {
+        parent.yield_to_commit();
         let fingerprints = Vec::from_iter(keys.iter().map(|key| self.compute_fingerprint(key.as_ref())));
         self.prefetch_entries(&fingerprints);
         let first_index = self.entries.len();
         let pairs = fingerprints.into_iter().zip(keys);
-        let indexes = pairs
-            .map(|(fingerprint, key)| self.find_or_insert_entry(key.as_ref(), fingerprint, access))
-            .collect();
-        self.read_entries(state, first_index);
+        let insert_key = |(fingerprint, key): (u32, &K)| {
+            let index = self.find_or_insert_entry(key.as_ref(), fingerprint, access);
+            // The hashing of the next keys hides these cache misses.
+            if index as usize >= first_index {
+                parent.prefetch_filters(self.get_entry(index).hash);
+            }
+            index
+        };
+        let indexes = pairs.map(insert_key).collect();
+        self.read_entries(parent, first_index);
         indexes
     }
 
     /// Returns the present value of an entry, which the `replace_value` that must follow will not overwrite.
-    pub fn detach_value(&mut self, state: &State, index: EntryIndex) -> Option<Span> {
+    pub fn detach_value(&mut self, parent: &ParentView, index: EntryIndex) -> Option<Span> {
         let entry = &mut self.entries[index as usize];
-        if let (Status::Unchanged, Some(slot)) = (entry.status, entry.slot) {
-            return Some(Span::append_bytes(&mut self.bytes, state.records.get_record(slot).value));
+        if let (Status::Unchanged, Origin::Slot(slot)) = (entry.status, entry.origin) {
+            return Some(Span::append_bytes(
+                &mut self.bytes,
+                parent.get_state().records.get_record(slot).value,
+            ));
         }
-        (entry.status != Status::Absent).then(|| std::mem::take(&mut entry.value))
+        entry.is_present().then(|| std::mem::take(&mut entry.value))
     }
 
     /// A present entry then has no valid value until [`Self::encode_value`].

@@ -9,15 +9,15 @@ use jonquil_types::{
     Priority, Receipts, VerifiedTransaction,
 };
 
-use crate::accumulator::append_parent;
+use crate::accumulator::AccumulatorWrites;
 use crate::builder::OverlayBuilder;
 use crate::debits::{BlockDebits, DebitRates};
-use crate::delta::Delta;
+use crate::delta::{Delta, iter_changes};
 use crate::parallel::{run_both, set_work_size};
+use crate::parent_view::ParentView;
+use crate::slot_view::SlotView;
 use crate::state::State;
-
-/// Sizes the overlay's buffers, so that a typical block does not resize them.
-const EXPECTED_KEYS_PER_TRANSACTION: usize = 4;
+use crate::write_set::WriteSet;
 
 /// What the check of a draft decides for one transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,8 +96,14 @@ pub trait Application {
     }
 
     /// Returns for each transaction of the block whether it would pay its fee, if the ancestors and then the block were
-    /// executed on the state. Their heights must continue that of the state. The paid transactions form a valid block.
-    fn find_unpaid(_state: &State, _ancestors: &[(&Block, &BlockDebits)], _block: &Block) -> Vec<FeeVerdict> {
+    /// executed on the state. Their heights must continue that of the state, and the overlay has their writes. The paid
+    /// transactions form a valid block.
+    fn find_unpaid(
+        _state: &State,
+        _ancestors: &[(&Block, &BlockDebits)],
+        _block: &Block,
+        _overlay: &mut OverlayBuilder<'_>,
+    ) -> Vec<FeeVerdict> {
         Vec::new()
     }
 
@@ -143,34 +149,57 @@ pub struct ParentMismatch {
     pub state_height: Height,
 }
 
-/// Executes `block` on `state`, which must be the state of its parent, and computes the new roots.
+/// Executes `block` on `state`, which must be the state of its parent, and computes the new roots. It is the serial
+/// form of [`WriteSetTree::execute_block`](crate::WriteSetTree::execute_block) and
+/// [`OverlayTree::compute_roots`](crate::OverlayTree::compute_roots), and the oracle of their tests.
 pub fn execute_block<A: Application>(
     state: &State,
     block: &Block,
 ) -> Result<(Overlay, Arc<ExecutionOutput>), ParentMismatch> {
-    let (height, parent_id) = (block.get_height(), block.get_header().parent_id);
-    state.check_parent(height, parent_id)?;
-    let mut builder =
-        OverlayBuilder::for_block(state, EXPECTED_KEYS_PER_TRANSACTION * block.get_transactions().len());
-    let receipts = A::execute_block(block, &mut builder);
-    let mut cache = builder.cache;
-    append_parent(block, state, &mut cache);
-    set_work_size(cache.get_entries().len());
-    let build_trees =
-        || run_both(|| Arc::new(receipts.build_tree(block)), || receipts.events.build_tree().get_root());
-    let (delta, (receipt_tree, events_root)) = run_both(|| Delta::from_writes(state, &cache), build_trees);
-    let result =
-        ExecutionResult { state_root: delta.root, receipts_root: receipt_tree.get_root(), events_root };
-    let decision = Decision { block_id: block.get_id(), result_hash: result.compute_hash() };
-    let output = Arc::new(ExecutionOutput { result, receipts });
-    let committed_output = CommittedOutput { output: output.clone(), receipt_tree };
-    Ok((
-        Overlay { height, parent_id, parent_root: state.get_root(), decision, delta, committed_output },
-        output,
-    ))
+    state.check_parent(block.get_height(), block.get_header().parent_id)?;
+    let overlay =
+        Overlay::new(block, &WriteSet::from_block::<A>(block, ParentView::from_state(state)), state, &[]);
+    let output = overlay.committed_output.output.clone();
+    Ok((overlay, output))
 }
 
 impl Overlay {
+    /// `ancestors` lead from the parent of `block` down to a child of `committed`.
+    pub(crate) fn new(block: &Block, writes: &WriteSet, committed: &State, ancestors: &[Arc<Self>]) -> Self {
+        let (cache, receipts) = (&writes.cache, &writes.receipts);
+        set_work_size(cache.get_entries().len());
+        let build_delta = || {
+            let parent = SlotView::new(committed, ancestors);
+            let accumulator_writes = AccumulatorWrites::new(block, &parent);
+            let changes = iter_changes(cache).chain(accumulator_writes.iter_changes());
+            (parent.root, Delta::from_changes(&parent, changes, cache.get_entries().len()))
+        };
+        let build_trees = || {
+            let hash_events = || (receipts.events.build_tree().get_root(), receipts.clone());
+            run_both(|| Arc::new(receipts.build_tree(block)), hash_events)
+        };
+        let ((parent_root, delta), (receipt_tree, (events_root, receipts))) =
+            run_both(build_delta, build_trees);
+        let result =
+            ExecutionResult { state_root: delta.root, receipts_root: receipt_tree.get_root(), events_root };
+        Self {
+            height: block.get_height(),
+            parent_id: block.get_header().parent_id,
+            parent_root,
+            decision: Decision { block_id: block.get_id(), result_hash: result.compute_hash() },
+            delta,
+            committed_output: CommittedOutput {
+                output: Arc::new(ExecutionOutput { result, receipts }),
+                receipt_tree,
+            },
+        }
+    }
+
+    /// Returns the output, which only a certificate confirms, and the tree of its receipts.
+    pub fn get_unproven_output(&self) -> (Arc<ExecutionOutput>, Arc<MerkleTree>) {
+        (self.committed_output.output.clone(), self.committed_output.receipt_tree.clone())
+    }
+
     pub fn get_height(&self) -> Height {
         self.height
     }

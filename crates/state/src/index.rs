@@ -38,8 +38,8 @@ pub(crate) struct KeyTables(Vec<SlotTable>);
 /// Independent parts of the hash of a key.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyHash {
-    fingerprint: u32,
-    shard: u8,
+    pub fingerprint: u32,
+    pub shard: u8,
     pub is_sampled: bool,
 }
 
@@ -87,6 +87,11 @@ impl KeyIndex {
         self.get_table(hash).find_slot(hash.fingerprint, |_| true)
     }
 
+    /// As `find_slot` for a `key` that is known to be present, which rarely needs a record.
+    pub fn get_slot(&self, records: &RecordArray, key: &[u8], hash: KeyHash) -> Slot {
+        self.get_table(hash).get_slot(hash.fingerprint, |slot| records.get_record(slot).key == key)
+    }
+
     /// Returns the slot of the greatest key below `key`, or the sentinel.
     pub fn find_predecessor(&self, records: &RecordArray, key: &[u8]) -> Slot {
         let mut slot = self.samples.find_interval(records, &SearchKey::new(key)).start_slot;
@@ -123,10 +128,10 @@ impl KeyIndex {
         searches
     }
 
-    /// Returns the link that each of the ascending, absent `keys` would split. All searches advance one
-    /// record per pass, so that their cache misses overlap.
-    pub fn find_links(&self, records: &RecordArray, keys: &[&[u8]]) -> Vec<Link> {
-        let mut links = vec![Link { previous: SENTINEL, next: SENTINEL }; keys.len()];
+    /// Returns for each of the ascending `keys` the link from its predecessor, and whether that leads to the key itself.
+    /// All searches advance one record per pass, so that their cache misses overlap.
+    pub fn find_links(&self, records: &RecordArray, keys: &[&[u8]]) -> Vec<(Link, bool)> {
+        let mut links = vec![(Link { previous: SENTINEL, next: SENTINEL }, false); keys.len()];
         let mut searches = self.start_searches(records, keys);
         while !searches.is_empty() {
             records.prefetch_records(searches.iter().map(|search| search.link.next));
@@ -135,12 +140,11 @@ impl KeyIndex {
                 while let Some(index) = key_indexes.clone().next() {
                     let ordering =
                         if link.next == SENTINEL { Ordering::Greater } else { record.key.cmp(keys[index]) };
-                    assert!(ordering.is_ne(), "the inserted key {:02x?} is already present", record.key);
                     if ordering.is_lt() {
                         *link = Link { previous: link.next, next: record.next };
                         return true;
                     }
-                    links[index] = *link;
+                    links[index] = (*link, ordering.is_eq());
                     key_indexes.start += 1;
                 }
                 false

@@ -1,12 +1,14 @@
 //! Growable arrays that allocate page by page, so that growth never copies a whole array.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use prefetch_index::prefetch_index;
 
-use crate::parallel::clone_items;
+use crate::leaves::LeafBatch;
+use crate::parallel::run_both;
 use crate::record::{MAX_RECORD_BYTES, Record, Slot, get_record_length};
-use crate::tree::LEAF_SLOTS;
+use crate::tree::{LEAF_SLOTS, Layout};
 
 const CACHE_LINE_BYTES: usize = 64;
 const PAGE_ELEMENTS: usize = 4096;
@@ -20,7 +22,7 @@ const _: () = assert!(PAGE_SLOTS * (MAX_RECORD_BYTES + LEAF_GROWTH_BYTES) <= u16
 /// Runs of records that are prefetched together; they fit in the first-level cache.
 pub(crate) const PREFETCH_BATCH_LENGTH: usize = 64;
 /// The iterations of a short loop that one access to main memory takes.
-const LOOKAHEAD_DISTANCE: usize = 24;
+pub(crate) const LOOKAHEAD_DISTANCE: usize = 24;
 
 /// Pairs each of `items` with a later one, whose memory the caller prefetches.
 pub(crate) fn iter_with_lookahead<T>(items: &[T]) -> impl Iterator<Item = (&T, &T)> {
@@ -30,20 +32,30 @@ pub(crate) fn iter_with_lookahead<T>(items: &[T]) -> impl Iterator<Item = (&T, &
         .map(|(index, item)| (item, items.get(index + LOOKAHEAD_DISTANCE).unwrap_or(item)))
 }
 
-fn prefetch_bytes(bytes: &[u8]) {
+/// As `partition_point`, for `items` that are in no cache. It overlaps the misses of each three steps.
+#[inline]
+pub(crate) fn find_partition_point<T>(items: &[T], is_below: impl Fn(&T) -> bool) -> usize {
+    let mut range = 0..items.len();
+    while !range.is_empty() {
+        let Range { start, end } = range;
+        let get_pivot = |eighths: usize| start + (end - start) * eighths / 8;
+        (1..8).for_each(|eighths| prefetch_index(items, get_pivot(eighths)));
+        let eighths = [4, 2, 1].into_iter().fold(0, |eighths, step| {
+            select_unpredictable(is_below(&items[get_pivot(eighths + step)]), eighths + step, eighths)
+        });
+        range = get_pivot(eighths) + usize::from(eighths > 0)..get_pivot(eighths + 1);
+    }
+    range.start
+}
+
+pub(crate) fn prefetch_bytes(bytes: &[u8]) {
     (0..bytes.len()).step_by(CACHE_LINE_BYTES).for_each(|offset| prefetch_index(bytes, offset));
     prefetch_index(bytes, bytes.len().saturating_sub(1));
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct PagedArray<T> {
     pages: Vec<Vec<T>>,
-}
-
-impl<T: Clone + Send + Sync> Clone for PagedArray<T> {
-    fn clone(&self) -> Self {
-        Self { pages: clone_items(&self.pages) }
-    }
 }
 
 impl<T: Copy + Default> PagedArray<T> {
@@ -83,7 +95,7 @@ struct RecordPage {
 }
 
 /// Variable-length records by slot.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RecordArray {
     pages: Vec<RecordPage>,
     slot_count: u32,
@@ -129,9 +141,31 @@ impl RecordPage {
     }
 }
 
-impl Clone for RecordArray {
-    fn clone(&self) -> Self {
-        Self { pages: clone_items(&self.pages), slot_count: self.slot_count }
+/// Writes `batches` to `pages`, the first of which has `first_slot`.
+fn write_pages(pages: &mut [RecordPage], first_slot: usize, batches: &[LeafBatch], layout: Layout) {
+    if let (lower @ [_, ..], upper) = batches.split_at(batches.len() / 2) {
+        let middle_slot = upper[0].indexes[0] as usize * LEAF_LENGTH / PAGE_SLOTS * PAGE_SLOTS;
+        let (lower_pages, upper_pages) = pages.split_at_mut((middle_slot - first_slot) / PAGE_SLOTS);
+        run_both(
+            || write_pages(lower_pages, first_slot, lower, layout),
+            || write_pages(upper_pages, middle_slot, upper, layout),
+        );
+    } else if let [batch] = batches {
+        let locate_leaf = |&index: &u32| {
+            let slots = layout.get_slots(index, LEAF_SLOTS);
+            ((slots.start as usize - first_slot) / PAGE_SLOTS, slots.start as usize % PAGE_SLOTS, slots.len())
+        };
+        let groups =
+            batch.indexes.chunks(PREFETCH_BATCH_LENGTH).map(|indexes| indexes.iter().map(locate_leaf));
+        for (leaves, start) in groups.zip((0..).step_by(PREFETCH_BATCH_LENGTH)) {
+            leaves.clone().for_each(|(page, ..)| prefetch_index(&*pages, page));
+            for (page, first_index, count) in leaves.clone() {
+                prefetch_bytes(&pages[page].bytes[pages[page].get_range(first_index, count)]);
+            }
+            for ((page, first_index, count), offset) in leaves.zip(start..) {
+                pages[page].replace_records(first_index, count, batch.get_leaf(offset));
+            }
+        }
     }
 }
 
@@ -160,13 +194,7 @@ impl RecordArray {
         page.map_or(&[], |page| &page.bytes[page.get_range(slots.start as usize % PAGE_SLOTS, slots.len())])
     }
 
-    /// Prefetches the page headers of `runs` and then their records. Each run is inside one leaf.
-    pub fn prefetch_runs(&self, runs: impl Iterator<Item = Range<Slot>> + Clone) {
-        runs.clone().for_each(|slots| self.prefetch_header(slots.start));
-        runs.for_each(|slots| prefetch_bytes(self.get_encoded_run(slots)));
-    }
-
-    /// Like [`Self::prefetch_runs`], but only for the first and the last cache line of each record, which needs no branch.
+    /// Prefetches the page headers of `slots`, and then the first and the last cache line of each record.
     pub fn prefetch_records(&self, slots: impl Iterator<Item = Slot> + Clone) {
         slots.clone().for_each(|slot| self.prefetch_header(slot));
         for bytes in slots.map(|slot| self.get_encoded(slot)) {
@@ -176,7 +204,7 @@ impl RecordArray {
     }
 
     #[inline]
-    fn prefetch_header(&self, slot: Slot) {
+    pub fn prefetch_header(&self, slot: Slot) {
         prefetch_index(&self.pages, slot as usize / PAGE_SLOTS);
     }
 
@@ -185,32 +213,25 @@ impl RecordArray {
         Record::decode_trusted(self.get_encoded(slot))
     }
 
-    /// Replaces or appends the records of `slots`, which are inside one leaf and start at or before the end.
-    pub fn set_encoded_run(&mut self, slots: Range<Slot>, encoded: &[u8]) {
-        let page_index = slots.start as usize / PAGE_SLOTS;
-        if page_index == self.pages.len() {
-            // Neighbouring pages tend to have the same size.
-            let length = self.pages.last().map_or(0, |page| page.bytes.len());
-            let bytes = Vec::with_capacity(length);
-            self.pages.push(RecordPage { bytes, offsets: Default::default() });
-        }
-        self.slot_count = self.slot_count.max(slots.end);
-        self.pages[page_index].replace_records(slots.start as usize % PAGE_SLOTS, slots.len(), encoded);
+    /// The new slots are empty until they are written.
+    fn extend_slots(&mut self, slot_count: u32) {
+        // Neighbouring pages tend to have the same size.
+        let length = self.pages.last().map_or(0, |page| page.bytes.len());
+        let build_page = || RecordPage { bytes: Vec::with_capacity(length), offsets: Default::default() };
+        self.pages.resize_with((slot_count as usize).div_ceil(PAGE_SLOTS), build_page);
+        self.slot_count = slot_count;
     }
 
-    pub fn truncate_slots(&mut self, slot_count: u32) {
-        self.slot_count = slot_count;
-        self.pages.truncate((slot_count as usize).div_ceil(PAGE_SLOTS));
-        if let Some(page) = self.pages.get_mut(slot_count as usize / PAGE_SLOTS) {
-            for index in slot_count as usize % PAGE_SLOTS..PAGE_SLOTS {
-                let offsets = &mut page.offsets[index / LEAF_LENGTH][index % LEAF_LENGTH..];
-                offsets[1] = offsets[0];
-            }
-        }
+    /// No two of `batches` share a page. `layout` is the one after the write.
+    pub fn write_leaves(&mut self, batches: &[LeafBatch], layout: Layout) {
+        self.extend_slots(layout.slot_count);
+        write_pages(&mut self.pages, 0, batches, layout);
     }
 
     pub fn push_encoded(&mut self, encoded: &[u8]) {
-        self.set_encoded_run(self.slot_count..self.slot_count + 1, encoded);
+        let slot = self.slot_count as usize;
+        self.extend_slots(self.slot_count + 1);
+        self.pages[slot / PAGE_SLOTS].replace_records(slot % PAGE_SLOTS, 1, encoded);
     }
 
     /// Moves the records of `other` to the end. The slot count must be a multiple of `PAGE_SLOTS`.
@@ -218,5 +239,21 @@ impl RecordArray {
         debug_assert!((self.slot_count as usize).is_multiple_of(PAGE_SLOTS));
         self.pages.extend(other.pages);
         self.slot_count += other.slot_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn partition_point_is_found_at_each_index() {
+        for length in 0..600 {
+            let items = Vec::from_iter(0..length);
+            assert!(
+                (0..=length)
+                    .all(|expected| find_partition_point(&items, |item| *item < expected) == expected)
+            );
+        }
     }
 }

@@ -75,11 +75,6 @@ pub(crate) fn sort_items_by<T: Send>(items: &mut [T], compare: impl Fn(&T, &T) -
     if has_helpers() { items.par_sort_unstable_by(compare) } else { items.sort_unstable_by(compare) }
 }
 
-/// Most of the time of a large copy is that of its page faults, which threads take concurrently.
-pub(crate) fn clone_items<T: Clone + Send + Sync>(items: &[T]) -> Vec<T> {
-    if has_helpers() { items.par_iter().cloned().collect() } else { items.to_vec() }
-}
-
 /// Maps consecutive parts of `items`, in order. A part has about `part_length` items, and extends to the end of
 /// a run of items for which `is_same_group` holds.
 pub(crate) fn map_parts<T: Sync, R: Send>(

@@ -8,12 +8,13 @@ use std::sync::{Arc, Weak};
 use jonquil_types::Hash;
 use parking_lot::Mutex;
 
+use crate::delta::Delta;
 use crate::pages::RecordArray;
 use crate::proof::{KeyRange, MAX_RANGE_ENTRIES, RangeProof, traverse_range};
 use crate::record::{Record, SENTINEL, Slot};
 use crate::snapshot::SnapshotError;
 use crate::state::State;
-use crate::tree::{LEAF_SLOTS, Layout, Node, Tree};
+use crate::tree::{FamilyBatch, LEAF_SLOTS, Layout, Tree};
 
 pub struct RangeProver {
     undo_log: Arc<Mutex<UndoLog>>,
@@ -41,17 +42,21 @@ impl Clone for ProverRegistry {
 }
 
 impl ProverRegistry {
-    /// Call it before the changed nodes in `levels`, and the records of their leaves, are overwritten.
-    pub fn save_nodes(&mut self, levels: &[Vec<Node>], records: &RecordArray, tree: &Tree) {
+    /// Call it before `delta` is written.
+    pub fn save_nodes(&mut self, delta: &Delta, records: &RecordArray, tree: &Tree) {
         for undo_log in self.0.get_mut().iter().filter_map(Weak::upgrade) {
             let UndoLog { layout, leaves, nodes } = &mut *undo_log.lock();
-            for (level, changed_nodes) in levels.iter().enumerate().take(layout.get_top_level()) {
-                for &(index, _) in changed_nodes.iter().filter(|node| node.0 < layout.get_width(level)) {
+            for (level, batches) in delta.families.iter().enumerate().take(layout.get_top_level()) {
+                let width = layout.get_width(level);
+                for index in batches.iter().flat_map(FamilyBatch::iter_node_indexes).filter(|it| *it < width)
+                {
                     nodes.entry((level, index)).or_insert_with(|| tree.get_node(level, index));
-                    if level == 0 {
-                        let slots = layout.get_slots(index, LEAF_SLOTS);
-                        leaves.entry(index).or_insert_with(|| records.get_encoded_run(slots).to_vec());
-                    }
+                }
+            }
+            for &index in delta.leaf_batches.iter().flat_map(|batch| &batch.indexes) {
+                let slots = layout.get_slots(index, LEAF_SLOTS);
+                if !slots.is_empty() {
+                    leaves.entry(index).or_insert_with(|| records.get_encoded_run(slots).to_vec());
                 }
             }
         }

@@ -4,7 +4,7 @@
 //! So every call needs records that hold the keys of all samples.
 
 use crate::index::KeyHash;
-use crate::pages::RecordArray;
+use crate::pages::{RecordArray, find_partition_point};
 use crate::parallel::{map_parts, sort_items_by};
 use crate::record::{SENTINEL, Slot, build_sort_prefix};
 
@@ -87,7 +87,7 @@ impl KeySamples {
     /// Returns the segment to which `key` belongs, and the number of its samples that are below `key`.
     fn find_position(&self, records: &RecordArray, key: &SearchKey) -> (usize, usize) {
         let count_below =
-            |samples: &Vec<Sample>| samples.partition_point(|sample| key.is_above(sample, records));
+            |samples: &Vec<Sample>| find_partition_point(samples, |sample| key.is_above(sample, records));
         let segment_index = count_below(&self.first_samples).saturating_sub(1);
         (segment_index, self.segments.get(segment_index).map_or(0, count_below))
     }

@@ -48,6 +48,15 @@ impl SlotTable {
         self.0.find_items(fingerprint).map(|(_, bucket)| bucket.slot).find(|slot| is_match(*slot))
     }
 
+    /// As `find_slot` if a slot is known to match. It calls `is_match` only if several have `fingerprint`.
+    #[inline]
+    pub fn get_slot(&self, fingerprint: u32, is_match: impl Fn(Slot) -> bool) -> Slot {
+        let slots = self.0.find_items(fingerprint).map(|(_, bucket)| bucket.slot);
+        slots
+            .reduce(|slot, other| if is_match(slot) { slot } else { other })
+            .expect("a present key is indexed")
+    }
+
     #[inline]
     pub fn insert_slot(&mut self, fingerprint: u32, slot: Slot) {
         if self.0.is_full() {

@@ -10,7 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::{Hash, Height};
 use parking_lot::Mutex;
 
+use crate::leaves::LeafBatch;
 use crate::pages::{PREFETCH_BATCH_LENGTH, RecordArray};
+use crate::parallel::map_parts;
 use crate::record::{MAX_RECORD_BYTES, Slot, get_record_length};
 use crate::state::State;
 use crate::tree::{CHUNK_LEVEL, CHUNK_SLOTS, Layout, Tree};
@@ -89,16 +91,28 @@ impl Clone for SnapshotRegistry {
 }
 
 impl SnapshotRegistry {
-    /// Saves, for each live snapshot, the records of the ascending `slots` before they are overwritten.
-    pub fn save_records(&mut self, records: &RecordArray, slots: &[Slot]) {
+    /// Saves, for each live snapshot, the records that `batches` are about to overwrite.
+    pub fn save_records(&mut self, records: &RecordArray, batches: &[LeafBatch]) {
         for snapshot in self.0.get_mut().iter().filter_map(Weak::upgrade) {
-            let slots = &slots[..slots.partition_point(|&slot| slot < snapshot.layout.slot_count)];
-            for chunk_slots in slots.chunk_by(|left, right| left / CHUNK_SLOTS == right / CHUNK_SLOTS) {
-                let mut undo_log = snapshot.undo_logs[(chunk_slots[0] / CHUNK_SLOTS) as usize].lock();
-                for batch in chunk_slots.chunks(PREFETCH_BATCH_LENGTH) {
-                    records.prefetch_records(batch.iter().copied());
-                    batch.iter().for_each(|&slot| undo_log.save_record(records, slot));
-                }
+            map_parts(
+                batches,
+                1,
+                |_, _| false,
+                |batch| snapshot.save_records(records, &batch[0].changed_slots),
+            );
+        }
+    }
+}
+
+impl SnapshotContent {
+    /// `slots` ascend.
+    fn save_records(&self, records: &RecordArray, slots: &[Slot]) {
+        let slots = &slots[..slots.partition_point(|&slot| slot < self.layout.slot_count)];
+        for chunk_slots in slots.chunk_by(|left, right| left / CHUNK_SLOTS == right / CHUNK_SLOTS) {
+            let mut undo_log = self.undo_logs[(chunk_slots[0] / CHUNK_SLOTS) as usize].lock();
+            for batch in chunk_slots.chunks(PREFETCH_BATCH_LENGTH) {
+                records.prefetch_records(batch.iter().copied());
+                batch.iter().for_each(|&slot| undo_log.save_record(records, slot));
             }
         }
     }

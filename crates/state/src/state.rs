@@ -1,7 +1,6 @@
 //! The committed state. [`State::apply_overlay`] is the only operation that changes it.
 
 use std::borrow::Borrow;
-use std::collections::BTreeSet;
 use std::fmt;
 
 use jonquil_types::{BlockId, Certificate, Hash, Height};
@@ -9,8 +8,7 @@ use jonquil_types::{BlockId, Certificate, Hash, Height};
 use crate::delta::Delta;
 use crate::execution::{CommittedOutput, Overlay, ParentMismatch};
 use crate::index::{KeyIndex, hash_key};
-use crate::leaves::LeafBatch;
-use crate::pages::{PREFETCH_BATCH_LENGTH, RecordArray, iter_with_lookahead};
+use crate::pages::{RecordArray, iter_with_lookahead};
 use crate::parallel::{run_both, set_work_size};
 use crate::range_prover::ProverRegistry;
 use crate::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, SENTINEL, Slot, is_within_limits};
@@ -199,64 +197,20 @@ impl State {
         if certified != decision.result_hash {
             return Err(ApplyError::ResultMismatch { height, local: decision.result_hash, certified });
         }
-        self.write_overlay(overlay);
+        self.write_delta(&overlay.delta);
+        (self.height, self.block_id, self.result_hash) = (height, Some(decision.block_id), certified);
         Ok(overlay.committed_output.clone())
     }
 
-    pub(crate) fn write_overlay(&mut self, overlay: &Overlay) {
-        self.write_delta(&overlay.delta);
-        (self.height, self.block_id) = (overlay.height, Some(overlay.get_block_id()));
-        self.result_hash = overlay.decision.result_hash;
-    }
-
-    /// Makes this state equal to `base` again, from which `deltas` have led to it, in time proportional to them.
-    pub(crate) fn revert_deltas<'a>(
-        &mut self,
-        deltas: impl DoubleEndedIterator<Item = &'a Delta> + Clone,
-        base: &Self,
-    ) {
-        let Self { records, index: KeyIndex { tables, samples, previous_slots }, tree, .. } = self;
-        let keys = deltas.clone().flat_map(|delta| delta.inserted_keys.iter().chain(&delta.deleted_keys));
-        let slots = BTreeSet::from_iter(keys.map(|(_, slot)| *slot));
-        let list_present_keys = |records: &RecordArray| -> Vec<_> {
-            let slots = slots.iter().copied().filter(|slot| *slot < records.get_slot_count());
-            let keys = slots.map(|slot| (records.get_record(slot).key, slot));
-            keys.filter(|(key, _)| !key.is_empty()).map(|(key, slot)| (hash_key(key), slot)).collect()
-        };
-        samples.remove_keys(records, &list_present_keys(records));
-        records.truncate_slots(base.layout.slot_count);
-        for delta in deltas.clone().rev() {
-            tables.update_keys(&delta.inserted_keys, SlotTable::remove_slot);
-            tables.update_keys(&delta.deleted_keys, SlotTable::insert_slot);
-            let changed_slots = delta.leaf_batches.iter().flat_map(|batch| &batch.changed_slots);
-            for &slot in changed_slots.filter(|slot| **slot < base.layout.slot_count) {
-                records.set_encoded_run(slot..slot + 1, base.records.get_encoded(slot));
-            }
-            for link in &delta.links {
-                *previous_slots.get_element_mut(link.next) =
-                    base.index.previous_slots.get_element(link.next).copied().unwrap_or_default();
-            }
-            tree.copy_nodes(&delta.nodes, &base.tree);
-        }
-        samples.insert_keys(records, &list_present_keys(records));
-        (self.height, self.block_id, self.result_hash, self.layout, self.root) =
-            (base.height, base.block_id, base.result_hash, base.layout, base.root);
-    }
-
     fn write_delta(&mut self, delta: &Delta) {
-        self.provers.save_nodes(&delta.nodes, &self.records, &self.tree);
+        self.provers.save_nodes(delta, &self.records, &self.tree);
         let Self { records, index: KeyIndex { tables, samples, previous_slots }, tree, snapshots, .. } = self;
         let write_records = || {
-            samples.remove_keys(records, &delta.deleted_keys);
-            for LeafBatch { changed_slots, leaves, bytes } in &delta.leaf_batches {
-                snapshots.save_records(records, changed_slots);
-                for group in leaves.chunks(PREFETCH_BATCH_LENGTH) {
-                    records.prefetch_runs(group.iter().map(|(slots, _)| slots.clone()));
-                    for (slots, range) in group {
-                        records.set_encoded_run(slots.clone(), &bytes[range.clone()]);
-                    }
-                }
-            }
+            run_both(
+                || samples.remove_keys(records, &delta.deleted_keys),
+                || snapshots.save_records(records, &delta.leaf_batches),
+            );
+            records.write_leaves(&delta.leaf_batches, delta.layout);
             samples.insert_keys(records, &delta.inserted_keys);
         };
         let write_index = || {
@@ -268,7 +222,7 @@ impl State {
             }
         };
         set_work_size(delta.leaf_batches.iter().map(|batch| batch.changed_slots.len()).sum());
-        run_both(write_records, || run_both(write_index, || tree.write_nodes(&delta.nodes)));
+        run_both(write_records, || run_both(write_index, || tree.write_families(&delta.families)));
         (self.layout, self.root) = (delta.layout, delta.root);
     }
 }

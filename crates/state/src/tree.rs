@@ -10,9 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::{Hash, hash_messages, hash_value};
 use prefetch_index::prefetch_index;
 
-use crate::pages::{PAGE_SLOTS, PagedArray, RecordArray, iter_with_lookahead};
+use crate::pages::{LOOKAHEAD_DISTANCE, PAGE_SLOTS, PagedArray, RecordArray, iter_with_lookahead};
 use crate::parallel::map_parts;
 use crate::record::Slot;
+use crate::sparse_map::IndexedBatch;
 
 const ARITY: u32 = 4;
 pub(crate) const LEAF_SLOTS: u32 = 4;
@@ -40,12 +41,18 @@ pub(crate) struct Layout {
 /// The children of one parent, which are its hash input. They fill two cache lines.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-struct Children([[u8; 32]; ARITY as usize]);
+pub(crate) struct Children([[u8; 32]; ARITY as usize]);
 
 #[derive(Clone, Default)]
 pub(crate) struct Tree {
     /// The nodes of each level, by the index of their parent.
     levels: Vec<PagedArray<Children>>,
+}
+
+/// Changed families of one level, in ascending order. A family is the children of one parent.
+pub(crate) struct FamilyBatch {
+    pub parents: Vec<u32>,
+    pub families: Vec<Children>,
 }
 
 impl Layout {
@@ -159,57 +166,93 @@ pub(crate) fn hash_leaves(records: &RecordArray, first_index: u32) -> Vec<Node> 
     (first_index..).zip(hash_messages(runs.map(|slots| records.get_encoded_run(slots)))).collect()
 }
 
+/// Returns by level the families of the ascending `leaves` and of their ancestors, and the top node. `leaves` is not
+/// empty, and includes all that are new in `layout`. `list_families(level, parents)` returns the old families.
+pub(crate) fn compute_changed_families<'a>(
+    layout: Layout,
+    leaves: Vec<Node>,
+    list_families: impl Fn(usize, &[u32]) -> Vec<Option<&'a Children>> + Sync,
+) -> (Vec<Vec<FamilyBatch>>, Hash) {
+    let (mut levels, mut nodes, mut top) = (Vec::new(), leaves, Hash::default());
+    // The family of the top node is stored too: it has no parent yet, but may get one.
+    for level in 0..=layout.get_top_level() {
+        let compute_batch = |nodes: &[Node]| compute_parents(nodes, |parents| list_families(level, parents));
+        let (batches, parents): (_, Vec<_>) =
+            map_parts(&nodes, NODE_BATCH_LENGTH, are_siblings, compute_batch).into_iter().unzip();
+        levels.push(batches);
+        (top, nodes) = (nodes[0].1, parents.concat());
+    }
+    (levels, top)
+}
+
+fn are_siblings(left: &Node, right: &Node) -> bool {
+    left.0 / ARITY == right.0 / ARITY
+}
+
+/// Returns the families in which `nodes` replace the old nodes, and their parents.
+fn compute_parents<'a>(
+    nodes: &[Node],
+    list_families: impl Fn(&[u32]) -> Vec<Option<&'a Children>>,
+) -> (FamilyBatch, Vec<Node>) {
+    let parents = Vec::from_iter(nodes.chunk_by(are_siblings).map(|siblings| siblings[0].0 / ARITY));
+    let old_families = list_families(&parents);
+    old_families.iter().take(LOOKAHEAD_DISTANCE).flatten().for_each(|family| family.prefetch_lines());
+    let (mut families, mut hashes) = (Vec::with_capacity(parents.len()), Vec::with_capacity(parents.len()));
+    for (siblings, (old_family, later_family)) in
+        nodes.chunk_by(are_siblings).zip(iter_with_lookahead(&old_families))
+    {
+        later_family.inspect(|family| family.prefetch_lines());
+        families.push(old_family.copied().unwrap_or_default());
+        let family: &mut Children = families.last_mut().expect("a family was pushed");
+        siblings.iter().for_each(|(index, hash)| family.0[(index % ARITY) as usize] = hash.0);
+        if families.len() % HASH_BATCH_LENGTH == 0 || families.len() == parents.len() {
+            hashes.extend(hash_messages(families[hashes.len()..].iter().map(|it| it.0.as_flattened())));
+        }
+    }
+    let parent_nodes = parents.iter().copied().zip(hashes).collect();
+    (FamilyBatch { parents, families }, parent_nodes)
+}
+
+impl Children {
+    #[inline]
+    fn prefetch_lines(&self) {
+        prefetch_index(&self.0[..], 0);
+        prefetch_index(&self.0[..], 2);
+    }
+}
+
+impl IndexedBatch for FamilyBatch {
+    #[inline]
+    fn get_indexes(&self) -> &[u32] {
+        &self.parents
+    }
+}
+
+impl FamilyBatch {
+    /// Returns the index of each node of the families.
+    pub fn iter_node_indexes(&self) -> impl Iterator<Item = u32> {
+        self.parents.iter().flat_map(|parent| parent * ARITY..(parent + 1) * ARITY)
+    }
+}
+
 impl Tree {
     /// Builds the tree from all of its leaves.
     pub fn from_leaves(layout: Layout, leaves: Vec<Node>) -> Self {
         let mut tree = Self::default();
-        tree.write_nodes(&tree.compute_changed_nodes(layout, leaves));
+        tree.write_families(
+            &compute_changed_families(layout, leaves, |_, parents| vec![None; parents.len()]).0,
+        );
         tree
     }
 
-    fn get_children(&self, level: usize, parent: u32) -> Option<&Children> {
+    #[inline]
+    pub fn get_children(&self, level: usize, parent: u32) -> Option<&Children> {
         self.levels.get(level)?.get_element(parent)
     }
 
     pub fn get_node(&self, level: usize, index: u32) -> Hash {
         let children = self.get_children(level, index / ARITY).expect("the node is in range");
         Hash(children.0[(index % ARITY) as usize])
-    }
-
-    /// Returns the ascending `leaves`, which include all that are new in `layout`, and their ancestors,
-    /// level by level.
-    pub fn compute_changed_nodes(&self, layout: Layout, leaves: Vec<Node>) -> Vec<Vec<Node>> {
-        let mut levels = vec![leaves];
-        for level in 0..layout.get_top_level() {
-            let are_siblings = |left: &Node, right: &Node| left.0 / ARITY == right.0 / ARITY;
-            let compute_parents = |nodes: &[Node]| self.compute_parents(level, nodes);
-            levels.push(map_parts(&levels[level], NODE_BATCH_LENGTH, are_siblings, compute_parents).concat());
-        }
-        levels
-    }
-
-    /// Returns the parents of `nodes`, which replace the stored nodes at `level`.
-    fn compute_parents(&self, level: usize, nodes: &[Node]) -> Vec<Node> {
-        let mut parents = Vec::with_capacity(nodes.len());
-        let mut families: Vec<(u32, Children)> = Vec::with_capacity(nodes.len().min(HASH_BATCH_LENGTH));
-        for (&(index, hash), later_node) in iter_with_lookahead(nodes) {
-            if let Some(children) = self.get_children(level, later_node.0 / ARITY) {
-                prefetch_index(&children.0[..], 0);
-                prefetch_index(&children.0[..], 2);
-            }
-            let parent = index / ARITY;
-            if families.last().is_none_or(|family| family.0 != parent) {
-                if families.len() == HASH_BATCH_LENGTH {
-                    parents.extend(hash_parents(&families));
-                    families.clear();
-                }
-                families.push((parent, self.get_children(level, parent).copied().unwrap_or_default()));
-            }
-            let (_, children) = families.last_mut().expect("the parent's family was pushed");
-            children.0[(index % ARITY) as usize] = hash.0;
-        }
-        parents.extend(hash_parents(&families));
-        parents
     }
 
     pub fn compute_root(&self, layout: Layout) -> Hash {
@@ -228,15 +271,16 @@ impl Tree {
         }
     }
 
-    /// Gives the nodes at the indexes of `levels` their hashes in `source`, and zeros past its end.
-    pub fn copy_nodes(&mut self, levels: &[Vec<Node>], source: &Self) {
-        let read_node = |level, index: u32| {
-            let children = source.get_children(level, index / ARITY).copied().unwrap_or_default();
-            (index, Hash(children.0[(index % ARITY) as usize]))
-        };
-        let read_level =
-            |(level, nodes): (usize, &Vec<Node>)| nodes.iter().map(|node| read_node(level, node.0)).collect();
-        self.write_nodes(&Vec::from_iter(levels.iter().enumerate().map(read_level)));
+    pub fn write_families(&mut self, levels: &[Vec<FamilyBatch>]) {
+        self.levels.resize_with(self.levels.len().max(levels.len()), PagedArray::default);
+        for (level, batches) in self.levels.iter_mut().zip(levels) {
+            for FamilyBatch { parents, families } in batches {
+                for ((parent, later_parent), family) in iter_with_lookahead(parents).zip(families) {
+                    level.get_element(*later_parent).inspect(|family| family.prefetch_lines());
+                    *level.get_element_mut(*parent) = *family;
+                }
+            }
+        }
     }
 
     /// Copies the nodes at `CHUNK_LEVEL` and above; the lower levels of the copy are empty.

@@ -13,6 +13,9 @@ use crate::builder::OverlayBuilder;
 use crate::entry_cache::{Access, EntryIndex};
 use crate::slot_table::SlotTable;
 
+/// A commit waits for the encoding of at most this many rows.
+const ROWS_PER_YIELD: usize = 1024;
+
 /// The key of one kind of entry, with the encodings of that kind. Decoding sees only what encoding has written.
 pub trait TypedKey: Copy + Eq {
     type Value: Clone;
@@ -96,7 +99,7 @@ impl<K: TypedKey> TypedTable<K> {
 
     #[cold]
     fn read_row(&mut self, overlay: &mut OverlayBuilder, key: &K, fingerprint: u32) -> usize {
-        let entry_index = overlay.cache.load_entry(overlay.state, key.encode_key().as_ref(), Access::Typed);
+        let entry_index = overlay.cache.load_entry(&overlay.parent, key.encode_key().as_ref(), Access::Typed);
         let index = self.push_row(*key, fingerprint, entry_index);
         self.rows[index].value = overlay.get_entry_value(entry_index).map(|bytes| key.decode_value(bytes));
         index
@@ -145,7 +148,7 @@ impl<K: TypedKey> TypedTable<K> {
         self.row_numbers.prefetch_bucket(self.compute_fingerprint(key));
     }
 
-    /// Writes a `key` that the caller knows to be absent, without a read of the committed state. If `key` is present,
+    /// Writes a `key` that the caller knows to be absent, without a read of the parent's state. If `key` is present,
     /// [`execute_block`](crate::execute_block) may panic.
     pub fn insert_value(&mut self, overlay: &mut OverlayBuilder, key: &K, value: K::Value) {
         let fingerprint = self.compute_fingerprint(key);
@@ -197,9 +200,11 @@ impl<K: TypedKey> TypedTable<K> {
         }
         let new_rows = &mut self.rows[first_index..];
         let encoded_keys = Vec::from_iter(new_rows.iter().map(|row| row.key.encode_key()));
-        for (row, entry_index) in
-            new_rows.iter_mut().zip(overlay.cache.load_entries(overlay.state, &encoded_keys, Access::Typed))
-        {
+        for (row, entry_index) in new_rows.iter_mut().zip(overlay.cache.load_entries(
+            &mut overlay.parent,
+            &encoded_keys,
+            Access::Typed,
+        )) {
             row.entry_index = entry_index;
             row.value = overlay.get_entry_value(entry_index).map(|bytes| row.key.decode_value(bytes));
         }
@@ -241,9 +246,12 @@ impl<K: TypedKey> TypedTable<K> {
     /// # Panics
     /// If a value is longer than [`MAX_VALUE_BYTES`](crate::MAX_VALUE_BYTES).
     pub fn write_values(&self, overlay: &mut OverlayBuilder) {
-        for row in self.rows.iter().filter(|row| row.is_written) {
-            if let Some(value) = &row.value {
-                overlay.cache.encode_value(row.entry_index, |bytes| K::encode_value(value, bytes));
+        for rows in self.rows.chunks(ROWS_PER_YIELD) {
+            overlay.parent.yield_to_commit();
+            for row in rows.iter().filter(|row| row.is_written) {
+                if let Some(value) = &row.value {
+                    overlay.cache.encode_value(row.entry_index, |bytes| K::encode_value(value, bytes));
+                }
             }
         }
     }

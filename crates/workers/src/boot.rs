@@ -268,7 +268,7 @@ pub fn boot_workers<A: Application>(
             parameters.seed,
         ),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
-        fees: FeeWorker::new(committed_state.clone(), execution.share_overlays()),
+        fees: FeeWorker::new(committed_state.clone(), execution.get_write_sets().clone()),
         execution,
         serving: ServingWorker::new(
             block_reader.clone(),

@@ -1,41 +1,25 @@
-//! The worker for `Action::Execute`: it owns the overlays and is the only writer of the committed state.
+//! The second stage of `Action::Execute`: it computes the roots, owns the overlays, and is the only writer of the
+//! committed state.
 
-use std::marker::PhantomData;
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
-use jonquil_state::{Application, OverlayTree, SnapshotChunk, SnapshotRestorer, State};
+use jonquil_state::{
+    Application, Overlay, OverlayTree, SnapshotChunk, SnapshotRestorer, WriteSet, WriteSetTree,
+};
 use jonquil_storage::AccumulatorStore;
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
-    Block, CertifiedBlock, CertifiedHeader, Decision, ExecutionOutput, Height, ParameterChange, RulesVersion,
+    Block, CertifiedBlock, CertifiedHeader, Decision, ExecutionOutput, Height, ParameterChange,
 };
-use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
 use crate::checkpoint::CheckpointSchedule;
 use crate::replay_work::ReplayWork;
-use crate::{CheckpointJob, WorkerError};
+use crate::{ApplicationWorker, CheckpointJob, CommittedState, PreparedJob, SharedState, WorkerError};
 
 /// Checkpoints are deferred for at most this many intervals, which bounds the replay of the next start.
 pub(crate) const MAX_DEFERRED_INTERVALS: u64 = 8;
-
-/// The committed state with the header that proves it. Both change under one lock.
-#[derive(Debug)]
-pub struct CommittedState {
-    pub state: State,
-    /// `None` at height 0.
-    pub certified: Option<Arc<CertifiedHeader>>,
-}
-
-/// Read access to the committed state from any thread.
-#[derive(Clone, Debug)]
-pub struct SharedState {
-    committed: Arc<RwLock<CommittedState>>,
-    /// Written under the write lock of `committed`.
-    height: Arc<AtomicU64>,
-}
 
 /// A block that has just become the committed state.
 #[derive(Clone, Debug)]
@@ -67,8 +51,9 @@ struct Restore {
 pub struct ExecutionWorker<A> {
     committed: SharedState,
     accumulator: AccumulatorStore,
-    /// The fee worker shares it. Lock it before `committed`.
-    overlays: Arc<Mutex<OverlayTree>>,
+    /// Shared with the application and the fee worker.
+    write_sets: WriteSetTree,
+    overlays: OverlayTree,
     restore: Option<Restore>,
     checkpoint_interval: NonZeroU64,
     /// Without it, `checkpoint_interval` is constant.
@@ -82,26 +67,7 @@ pub struct ExecutionWorker<A> {
     /// The last state that was due in the replay, while `lacks_epoch_checkpoint`.
     replayed_checkpoint: Option<CheckpointJob>,
     replay_work: ReplayWork,
-    application: PhantomData<fn() -> A>,
-}
-
-impl SharedState {
-    /// The next commit waits for the guard, so hold it only briefly.
-    pub fn read_committed(&self) -> RwLockReadGuard<'_, CommittedState> {
-        self.committed.read()
-    }
-
-    /// Takes no lock. A later `read_committed` returns at least this height.
-    pub fn get_height(&self) -> Height {
-        Height(self.height.load(Ordering::Acquire))
-    }
-
-    fn update_committed<R>(&self, update: impl FnOnce(&mut CommittedState) -> R) -> R {
-        let mut committed = self.committed.write();
-        let result = update(&mut committed);
-        self.height.store(committed.state.get_height().0, Ordering::Release);
-        result
-    }
+    application: ApplicationWorker<A>,
 }
 
 impl Restore {
@@ -121,22 +87,22 @@ impl<A: Application> ExecutionWorker<A> {
         accumulator: AccumulatorStore,
         checkpoint_interval: NonZeroU64,
     ) -> Self {
+        let checkpoint_height = committed.state.get_height();
+        let (committed, write_sets) = (SharedState::new(committed), WriteSetTree::default());
         Self {
+            application: ApplicationWorker::new(committed.clone(), write_sets.clone()),
             accumulator,
-            checkpoint_height: committed.state.get_height(),
+            checkpoint_height,
             defers_checkpoints: false,
             lacks_epoch_checkpoint: false,
             replayed_checkpoint: None,
             replay_work: ReplayWork::default(),
-            committed: SharedState {
-                height: Arc::new(committed.state.get_height().0.into()),
-                committed: Arc::new(RwLock::new(committed)),
-            },
-            overlays: Arc::default(),
+            committed,
+            write_sets,
+            overlays: OverlayTree::default(),
             restore: None,
             checkpoint_interval,
             schedule: None,
-            application: PhantomData,
         }
     }
 
@@ -150,24 +116,37 @@ impl<A: Application> ExecutionWorker<A> {
         &self.committed
     }
 
-    pub fn get_overlays(&self) -> MutexGuard<'_, OverlayTree> {
-        self.overlays.lock()
+    pub fn get_overlays(&self) -> &OverlayTree {
+        &self.overlays
     }
 
-    pub(crate) fn share_overlays(&self) -> Arc<Mutex<OverlayTree>> {
-        self.overlays.clone()
+    pub fn get_write_sets(&self) -> &WriteSetTree {
+        &self.write_sets
     }
 
+    /// Returns a first stage for another thread, whose jobs go to [`Self::finish_job`].
+    pub fn create_application_worker(&self) -> ApplicationWorker<A> {
+        ApplicationWorker::new(self.committed.clone(), self.write_sets.clone())
+    }
+
+    /// Performs both stages of `job`.
     pub fn handle_job(&mut self, job: ExecutionJob) -> Result<Vec<ExecutionOutcome>, WorkerError> {
+        let job = self.application.prepare_job(job)?;
+        self.finish_job(job)
+    }
+
+    pub fn finish_job(&mut self, job: PreparedJob) -> Result<Vec<ExecutionOutcome>, WorkerError> {
+        let PreparedJob { job, writes, restore_guard: _restore_guard } = job;
+        let get_writes = || writes.as_deref().expect("a job with a block has its writes");
         let mut outcomes = Vec::new();
         match job {
             ExecutionJob::Execute(block) => {
-                let output = self.execute_block(&block)?;
+                let (output, _) = self.compute_roots(&block, get_writes())?.get_unproven_output();
                 outcomes.push(ExecutionOutcome::Event(Event::Executed { block_id: block.get_id(), output }));
             }
-            ExecutionJob::Discard(block_id) => self.overlays.lock().discard_block(block_id),
+            ExecutionJob::Discard(block_id) => self.overlays.discard_block(block_id),
             ExecutionJob::Commit(certified) => {
-                let committed = self.commit_block(certified)?;
+                let committed = self.commit_block(certified, get_writes())?;
                 let certified = committed.certified.clone();
                 let block = committed.block.clone();
                 let has_new_parameters = block.get_metadata().get_parameter_change().is_some();
@@ -208,11 +187,6 @@ impl<A: Application> ExecutionWorker<A> {
             }
         }
         Ok(outcomes)
-    }
-
-    /// Shortens the next execution, and affects no result. Call it once the outcomes of a job have been delivered.
-    pub fn prepare_next_block(&mut self) {
-        self.overlays.lock().prepare_next_block(&self.committed.read_committed().state);
     }
 
     fn get_fee(&self) -> u64 {
@@ -258,7 +232,8 @@ impl<A: Application> ExecutionWorker<A> {
 
     /// Commits a stored block at a start, and starts no checkpoint.
     pub(crate) fn replay_block(&mut self, certified: CertifiedBlock) -> Result<(), WorkerError> {
-        let committed = self.commit_block(certified)?;
+        let writes = self.application.decide_block(&certified.block)?;
+        let committed = self.commit_block(certified, &writes)?;
         if self.lacks_epoch_checkpoint && self.is_checkpoint_due(committed.block.get_height()) {
             self.replayed_checkpoint = Some(self.create_checkpoint_job(committed.certified));
         }
@@ -274,31 +249,35 @@ impl<A: Application> ExecutionWorker<A> {
     }
 
     /// Fails, leaving the state unchanged, if the local result differs from the certified one.
-    fn commit_block(&mut self, certified: CertifiedBlock) -> Result<CommittedBlock, WorkerError> {
+    fn commit_block(
+        &mut self,
+        certified: CertifiedBlock,
+        writes: &WriteSet,
+    ) -> Result<CommittedBlock, WorkerError> {
         let CertifiedBlock { block, certificate } = certified;
-        let output = self.execute_block(&block)?;
-        let mut overlays = self.overlays.lock();
-        let commit = overlays.prepare_commit::<A>(&block, &self.committed.read_committed().state)?;
+        let overlay = self.compute_roots(&block, writes)?;
+        let (output, receipt_tree) = overlay.get_unproven_output();
         let certified = Arc::new(CertifiedHeader {
             header: block.get_header().clone(),
             result: output.result,
             certificate,
         });
-        let receipt_tree = self.committed.update_committed(|committed| {
+        self.committed.update_committed(|committed| {
             let parent = Decision {
                 block_id: certified.header.parent_id,
                 result_hash: committed.state.get_result_hash(),
             };
-            let receipt_tree = commit.apply_to(&mut committed.state, &certified.certificate)?.receipt_tree;
+            committed.state.apply_overlay(&*overlay, &certified.certificate)?;
             committed.certified = Some(certified.clone());
             // Under the lock, so that the store has the leaves of every state that a reader sees. Neither call does I/O.
             match committed.state.read_accumulator() {
                 empty if empty.peaks.is_empty() => self.accumulator.set_accumulator(empty)?,
                 _ => self.accumulator.append_decision(parent),
             }
-            Ok::<_, WorkerError>(receipt_tree)
+            Ok::<_, WorkerError>(())
         })?;
-        drop(overlays);
+        self.overlays.release_block(&block);
+        self.write_sets.release_block(&block);
         let entry_count = self.committed.read_committed().state.get_entry_count() as u64;
         self.replay_work.record_block(&block, &output.receipts, self.checkpoint_interval, entry_count);
         if block.get_metadata().validator_change.is_some() {
@@ -310,20 +289,15 @@ impl<A: Application> ExecutionWorker<A> {
         Ok(CommittedBlock { block, certified, output, receipt_tree })
     }
 
-    fn execute_block(&mut self, block: &Block) -> Result<Arc<ExecutionOutput>, WorkerError> {
-        let version = block.get_rules_version();
-        if version > RulesVersion::LATEST {
-            return Err(WorkerError::UnsupportedRules { height: block.get_height(), version });
-        }
-        Ok(self.overlays.lock().execute_block::<A>(block, &self.committed.read_committed().state)?)
+    fn compute_roots(&mut self, block: &Block, writes: &WriteSet) -> Result<Arc<Overlay>, WorkerError> {
+        Ok(self.overlays.compute_roots(block, writes, &self.committed.read_committed().state)?)
     }
 
     fn finish_restore(&mut self) -> Result<CheckpointJob, WorkerError> {
         let Restore { manifest, restorer } = self.restore.take().ok_or(WorkerError::NoRestore)?;
         let state = restorer.finish_restore()?;
         let (snapshot, certified) = (state.begin_snapshot(), Arc::new(manifest.checkpoint.clone()));
-        let mut overlays = self.overlays.lock();
-        *overlays = OverlayTree::default();
+        self.overlays = OverlayTree::default();
         self.accumulator.set_accumulator(state.read_accumulator())?;
         (self.checkpoint_height, self.replay_work) = (state.get_height(), ReplayWork::default());
         self.lacks_epoch_checkpoint = false;
@@ -333,6 +307,7 @@ impl<A: Application> ExecutionWorker<A> {
         let restored = CommittedState { state, certified: Some(certified.clone()) };
         // The old state is freed after the lock is released.
         let _old_state = self.committed.update_committed(|committed| std::mem::replace(committed, restored));
+        self.write_sets.clear_blocks();
         Ok(CheckpointJob {
             snapshot,
             certified,

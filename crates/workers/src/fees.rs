@@ -1,4 +1,4 @@
-//! The worker for `Action::CheckFees`. It reads the committed state, and the overlays if a fee of a draft is uncertain.
+//! The worker for `Action::CheckFees`. It reads the committed state, and the undecided writes if a fee of a draft is uncertain.
 
 use std::collections::HashMap;
 use std::iter::repeat;
@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
-use jonquil_state::{Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, OverlayTree, State};
+use jonquil_state::{Application, BlockDebits, DebitRates, DraftVerdicts, FeeVerdict, State, WriteSetTree};
 use jonquil_types::{Block, BlockId, Height, TransactionId};
-use parking_lot::Mutex;
 
 use crate::SharedState;
 use crate::fee_precheck::FeePrecheck;
@@ -20,8 +19,8 @@ const MAX_CHECK_COUNT: usize = 3;
 
 pub struct FeeWorker<A> {
     committed: SharedState,
-    /// Those of the execution worker. Lock them before `committed`.
-    overlays: Arc<Mutex<OverlayTree>>,
+    /// Those of the application worker.
+    write_sets: WriteSetTree,
     /// The debits of the ancestors of the last job that had any.
     debits: HashMap<BlockId, BlockDebits>,
     /// Those of `debits`.
@@ -31,10 +30,10 @@ pub struct FeeWorker<A> {
 }
 
 impl<A: Application> FeeWorker<A> {
-    pub(crate) fn new(committed: SharedState, overlays: Arc<Mutex<OverlayTree>>) -> Self {
+    pub(crate) fn new(committed: SharedState, write_sets: WriteSetTree) -> Self {
         Self {
             committed,
-            overlays,
+            write_sets,
             debits: HashMap::new(),
             rates: DebitRates::default(),
             precheck: FeePrecheck::default(),
@@ -68,8 +67,8 @@ impl<A: Application> FeeWorker<A> {
                 FeeReport::Proposal { block: draft, unpaid_ids: Vec::new() }
             }
             FeeJob::Proposal { ancestors, draft } => {
-                let (overlays, committed) = (self.overlays.clone(), self.committed.clone());
-                self.check_draft(&mut overlays.lock(), &committed.read_committed().state, &ancestors, draft)
+                let (write_sets, committed) = (self.write_sets.clone(), self.committed.clone());
+                self.check_draft(&write_sets, &committed.read_committed().state, &ancestors, draft)
             }
         })
     }
@@ -125,7 +124,7 @@ impl<A: Application> FeeWorker<A> {
 
     fn check_draft(
         &mut self,
-        overlays: &mut OverlayTree,
+        write_sets: &WriteSetTree,
         state: &State,
         ancestors: &[Arc<Block>],
         draft: Arc<Block>,
@@ -136,8 +135,7 @@ impl<A: Application> FeeWorker<A> {
         };
         // A verdict holds only for the exact block, because a removal changes what the later transactions find.
         for _ in 0..MAX_CHECK_COUNT {
-            let verdicts = (overlays.find_unpaid::<A>(&ancestors, &block, state))
-                .unwrap_or_else(|| A::find_unpaid(state, &ancestors, &block));
+            let Some(verdicts) = write_sets.find_unpaid::<A>(&ancestors, &block, state) else { break };
             if verdicts.iter().all(|verdict| *verdict == FeeVerdict::Paid) {
                 return FeeReport::Proposal { block, unpaid_ids };
             }

@@ -3,6 +3,7 @@
 //! Workers are synchronous and use no thread, clock or randomness: the node runs each on its own thread,
 //! and a simulator runs the same code on a simulated disk. Any error from a worker stops the node.
 
+mod application;
 mod archived_pages;
 mod backfill;
 mod boot;
@@ -25,16 +26,18 @@ mod replay_work;
 mod retention;
 mod scrubber;
 mod serving;
+mod shared_state;
 mod state_file;
 mod tile_scan;
 
+pub use application::{ApplicationWorker, PreparedJob};
 pub use archived_pages::{ArchivedPageServer, BlockArchive};
 pub use backfill::BackfillWorker;
 pub use boot::{BootParameters, Workers, boot_workers};
 pub use checkpoint::{CheckpointJob, CheckpointWorker};
 pub use config::StorageConfig;
 pub use error::WorkerError;
-pub use execution::{CommittedBlock, CommittedState, ExecutionOutcome, ExecutionWorker, SharedState};
+pub use execution::{CommittedBlock, ExecutionOutcome, ExecutionWorker};
 pub use fees::FeeWorker;
 pub use growth::{GrowthEstimate, estimate_growth};
 pub use import::{ImportReport, import_blocks};
@@ -42,4 +45,5 @@ pub use kept_heights::{ImportProgress, count_backlog_blocks};
 pub use logs::{BlockLogWorker, VoteLogWorker};
 pub use prover::BlockProver;
 pub use serving::ServingWorker;
+pub use shared_state::{CommittedGuard, CommittedState, SharedState};
 pub use state_file::{read_genesis_state, write_genesis_state};

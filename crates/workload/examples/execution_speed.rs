@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::hint::black_box;
 use std::num::NonZeroU64;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -20,7 +21,8 @@ use jonquil_state::{Application, OverlayBuilder, State};
 use jonquil_storage::{AccumulatorStore, FileSystemDisk};
 use jonquil_types::{
     Address, Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, CertifiedBlock, Decision,
-    Height, Priority, Receipts, Round, RulesVersion, Transaction, Vote, encode_value, hash_value,
+    ExecutionOutput, Height, Priority, Receipts, Round, RulesVersion, Transaction, Vote, encode_value,
+    hash_value,
 };
 use jonquil_workers::{CommittedState, ExecutionOutcome, ExecutionWorker};
 use jonquil_workload::trace::{TraceHeader, TraceRecord};
@@ -72,6 +74,9 @@ struct Arguments {
     /// Executes under version 1 of the rules.
     #[arg(long)]
     version_1: bool,
+    /// Queues the measured blocks at once for two threads, as on a node with a backlog, and prints the mean times.
+    #[arg(long)]
+    pipelined: bool,
 }
 
 /// The exchange, with a record of the time at which it returned.
@@ -91,8 +96,8 @@ impl Application for TimedExchange {
     }
 }
 
-fn read_process_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
+fn read_cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
 }
 
 fn derive_address(account: u32) -> Address {
@@ -151,6 +156,13 @@ fn build_requote(account: u32, market: u16, step: u64) -> Result<Transaction> {
     build_transaction(account, &Operation::Batch { mode: BatchMode::PerItem, items }.into())
 }
 
+fn certify_block(block: Arc<Block>, output: &ExecutionOutput) -> CertifiedBlock {
+    let decision = Decision { block_id: block.get_id(), result_hash: output.result.compute_hash() };
+    let vote =
+        Vote { height: block.get_height(), round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+    CertifiedBlock { block, certificate: Certificate { vote, signatures: Vec::new() } }
+}
+
 /// Gives the execution worker the jobs that the engine would.
 struct Pipeline {
     worker: ExecutionWorker<TimedExchange>,
@@ -172,11 +184,8 @@ impl Pipeline {
         let ancestors = Vec::from_iter(blocks.zip(&debits));
         self.evict_caches();
         let start = Instant::now();
-        black_box(Exchange::find_unpaid(
-            &self.worker.get_shared_state().read_committed().state,
-            &ancestors,
-            block,
-        ));
+        let state = &self.worker.get_shared_state().read_committed().state;
+        black_box(self.worker.get_write_sets().find_unpaid::<Exchange>(&ancestors, block, state));
         start.elapsed()
     }
 
@@ -186,11 +195,10 @@ impl Pipeline {
         job: ExecutionJob,
     ) -> Result<(Vec<ExecutionOutcome>, Instant, Duration, Duration)> {
         self.evict_caches();
-        let (start, cpu_start) = (Instant::now(), read_process_time());
+        let (start, cpu_start) = (Instant::now(), read_cpu_time(ClockId::ProcessCPUTime));
         let outcomes = self.worker.handle_job(job)?;
         let outcome_time = start.elapsed();
-        self.worker.prepare_next_block();
-        Ok((outcomes, start, outcome_time, read_process_time() - cpu_start))
+        Ok((outcomes, start, outcome_time, read_cpu_time(ClockId::ProcessCPUTime) - cpu_start))
     }
 
     /// Executes `block` and commits its ancestor at `depth`. Returns the times of the application, the roots, the
@@ -200,14 +208,10 @@ impl Pipeline {
         let (outcomes, start, execution_time, execution_cpu_time) =
             self.time_job(ExecutionJob::Execute(block.clone()))?;
         let application_time = APPLICATION_END.lock().unwrap().expect("the application ran") - start;
-        let [ExecutionOutcome::Event(Event::Executed { block_id, output })] = &outcomes[..] else {
+        let [ExecutionOutcome::Event(Event::Executed { output, .. })] = &outcomes[..] else {
             bail!("the execution of height {} gave no output", block.get_height());
         };
-        let decision = Decision { block_id: *block_id, result_hash: output.result.compute_hash() };
-        let vote =
-            Vote { height: block.get_height(), round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
-        self.undecided
-            .push_back(CertifiedBlock { block, certificate: Certificate { vote, signatures: Vec::new() } });
+        self.undecided.push_back(certify_block(block, output));
         let (mut apply_time, mut apply_cpu_time) = Default::default();
         if self.undecided.len() > self.depth
             && let Some(oldest) = self.undecided.pop_front()
@@ -222,6 +226,41 @@ impl Pipeline {
             execution_cpu_time + apply_cpu_time,
             fee_check_time,
         ])
+    }
+
+    /// Executes `blocks`, and commits the ancestor at `depth` of each. Returns the elapsed time, and the CPU times of the
+    /// application's thread and of all threads.
+    fn run_backlog(&mut self, blocks: &[Arc<Block>]) -> Result<[Duration; 3]> {
+        let Self { worker, undecided, depth, .. } = self;
+        let ((prepared_queue, prepared_jobs), (output_queue, outputs)) = (mpsc::channel(), mpsc::channel());
+        let mut application = worker.create_application_worker();
+        let run_application = move || {
+            let mut executed =
+                blocks.iter().zip(outputs).map(|(block, it): (_, Arc<_>)| certify_block(block.clone(), &it));
+            let mut push_job = |job| anyhow::Ok(_ = prepared_queue.send(application.prepare_job(job)?));
+            for (index, block) in (undecided.len()..).zip(blocks) {
+                push_job(ExecutionJob::Execute(block.clone()))?;
+                if index >= *depth
+                    && let Some(oldest) = undecided.pop_front().or_else(|| executed.next())
+                {
+                    push_job(ExecutionJob::Commit(oldest))?;
+                }
+            }
+            anyhow::Ok(read_cpu_time(ClockId::ThreadCPUTime))
+        };
+        let (start, cpu_start) = (Instant::now(), read_cpu_time(ClockId::ProcessCPUTime));
+        let application_time = thread::scope(|scope| {
+            let (application_thread, output_queue) = (scope.spawn(run_application), output_queue);
+            for job in prepared_jobs {
+                if let Some(ExecutionOutcome::Event(Event::Executed { output, .. })) =
+                    worker.finish_job(job)?.pop()
+                {
+                    _ = output_queue.send(output);
+                }
+            }
+            application_thread.join().expect("the application does not panic")
+        })?;
+        Ok([start.elapsed(), application_time, read_cpu_time(ClockId::ProcessCPUTime) - cpu_start])
     }
 }
 
@@ -239,6 +278,7 @@ fn main() -> Result<()> {
         helper_count,
         requote_count,
         version_1,
+        pipelined,
     } = Arguments::parse();
     let rules_version = if version_1 { RulesVersion::V1 } else { RulesVersion::LATEST };
     jonquil_state::start_helper_threads(helper_count)?;
@@ -259,7 +299,7 @@ fn main() -> Result<()> {
         Pipeline { worker, depth, undecided: VecDeque::new(), eviction_buffer: vec![1; EVICTION_BYTES] };
     let (mut parent_id, mut height) = (BlockId::default(), Height(0));
     let warm_up_block_count = WARM_UP_SECONDS * blocks_per_second;
-    let mut commit_next_block = |mut transactions: Vec<Transaction>| {
+    let mut build_next_block = |mut transactions: Vec<Transaction>| {
         for record in generator.by_ref().take(transaction_count as usize) {
             transactions.push(convert_record(record)?);
         }
@@ -270,7 +310,7 @@ fn main() -> Result<()> {
         let position = BlockPosition { height, parent_id, ..Default::default() };
         let block = Block::new(position, BlockMetadata { rules_version, ..Default::default() }, transactions);
         parent_id = block.get_id();
-        pipeline.push_block(Arc::new(block))
+        anyhow::Ok(Arc::new(block))
     };
     let build_order = |account, index, side, price, quantity| {
         let (order_id, time_in_force) = (FIRST_BOOK_ORDER_ID + index, TimeInForce::Gtc);
@@ -286,20 +326,26 @@ fn main() -> Result<()> {
     let mut asks = (0..if sweep_count > 0 { BOOK_ORDER_COUNT } else { 0 }).map(build_ask);
     for _ in 0..warm_up_block_count {
         let batch = asks.by_ref().take(BOOK_ORDER_COUNT.div_ceil(warm_up_block_count.into()) as usize);
-        commit_next_block(batch.collect::<Result<_>>()?)?;
+        pipeline.push_block(build_next_block(batch.collect::<Result<_>>()?)?)?;
     }
     let _snapshot = snapshot.then(|| committed.read_committed().state.begin_snapshot());
-    let mut samples = Vec::new();
-    for _ in 0..block_count {
-        let build_sweep = |index| build_order(account_count - 1, index, Side::Buy, 2000, SWEEP_ORDER_COUNT);
-        samples.push(commit_next_block((0..sweep_count).map(build_sweep).collect::<Result<_>>()?)?);
-    }
-    for (phase, name) in
-        ["application", "roots", "apply", "total", "cpu", "fee check"].into_iter().enumerate()
-    {
-        samples.sort_unstable_by_key(|times| times[phase]);
-        let median = samples.get(samples.len() / 2).map_or(Duration::ZERO, |times| times[phase]);
-        print!("{name} {:.2} ms, ", median.as_secs_f64() * 1e3);
+    let build_sweep = |index| build_order(account_count - 1, index, Side::Buy, 2000, SWEEP_ORDER_COUNT);
+    let blocks =
+        (0..block_count).map(|_| build_next_block((0..sweep_count).map(build_sweep).collect::<Result<_>>()?));
+    if pipelined {
+        let times = pipeline.run_backlog(&Result::<Vec<_>>::from_iter(blocks)?)?;
+        for (name, time) in ["elapsed", "application cpu", "cpu"].into_iter().zip(times) {
+            print!("{name} {:.2} ms, ", time.as_secs_f64() * 1e3 / f64::from(block_count));
+        }
+    } else {
+        let mut samples = Result::<Vec<_>>::from_iter(blocks.map(|block| pipeline.push_block(block?)))?;
+        for (phase, name) in
+            ["application", "roots", "apply", "total", "cpu", "fee check"].into_iter().enumerate()
+        {
+            samples.sort_unstable_by_key(|times| times[phase]);
+            let median = samples.get(samples.len() / 2).map_or(Duration::ZERO, |times| times[phase]);
+            print!("{name} {:.2} ms, ", median.as_secs_f64() * 1e3);
+        }
     }
     println!("state root {:?}", committed.read_committed().state.get_root());
     Ok(())

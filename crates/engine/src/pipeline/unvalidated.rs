@@ -60,7 +60,7 @@ impl BlockPipeline {
     }
 
     /// Starts to execute an undecided child of the tip, and returns whether it did. A later block waits for the
-    /// commit of its parent, which leaves it one block interval and spares the node a second copy of the state.
+    /// commit of its parent, which leaves it one block interval.
     pub(crate) fn try_speculate(&mut self, key: BlockKey, context: &mut Context) -> bool {
         let candidate = self.candidates.get(&key).filter(|candidate| !candidate.has_overlay);
         // Unknown rules stop the node, and neither older rules nor an unchecked change bound the execution time.

@@ -6,7 +6,9 @@ mod statements;
 use std::sync::Arc;
 
 use jonquil_exchange::*;
-use jonquil_state::{Application, BlockDebits, FeeVerdict, OverlayBuilder, State, execute_block};
+use jonquil_state::{
+    Application, BlockDebits, FeeVerdict, OverlayBuilder, State, WriteSetTree, execute_block,
+};
 use jonquil_types::*;
 #[allow(unused_imports, reason = "each test binary uses a subset")]
 pub use statements::Statements;
@@ -34,6 +36,10 @@ fn list_overlay_entries(overlay: &mut OverlayBuilder) -> Entries {
         entries.extend(overlay.iter_prefix(&[tag], &[tag]).map(|(key, value)| (key.into(), value.into())));
     }
     entries
+}
+
+pub fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], draft: &Block) -> Vec<FeeVerdict> {
+    WriteSetTree::default().find_unpaid::<Exchange>(ancestors, draft, state).unwrap()
 }
 
 pub fn get_address(account: u64) -> Address {
@@ -199,7 +205,7 @@ impl Chain {
 
     /// Checks a child of the last block.
     pub fn check_draft(&self, draft: &Block) -> Vec<FeeVerdict> {
-        Exchange::find_unpaid(&self.state, &[], draft)
+        find_unpaid(&self.state, &[], draft)
     }
 
     /// Marks each transaction that the check removes from `draft`.

@@ -64,6 +64,8 @@ impl Application for MapApplication {
                 _ => None,
             }));
             for operations in payloads {
+                // A commit may interrupt the block at each prefetch.
+                overlay.prefetch_keys(None::<&[u8]>);
                 let mut reads = Entries::new();
                 operations
                     .into_iter()

@@ -119,7 +119,7 @@ fn successors_of_an_unpaid_transaction_leave_the_block_and_are_not_reported_as_u
     assert_eq!(unpaid_ids, [transactions[0].get_id()]);
 }
 
-/// `TestApplication::find_unpaid` executes no ancestor, so it finds the drain only in the state.
+/// `TestApplication::find_unpaid` executes no ancestor, so it finds the drain only in its overlay.
 #[test]
 fn uncertain_draft_is_checked_on_the_overlays_of_its_ancestors() {
     let chain = Chain::new(1, 1);
@@ -150,7 +150,7 @@ fn uncertain_draft_is_checked_on_the_overlays_of_its_ancestors() {
             panic!("expected FeeReport::Proposal");
         };
         assert_eq!(unpaid_ids.len(), expected_count);
-        // The execution worker finds the overlay, and executes no block twice.
-        assert!(workers.execution.get_overlays().get_unproven_receipts(parent.get_id()).is_some());
+        // The application worker finds the write set, and executes no block twice.
+        assert!(workers.execution.get_write_sets().has_block(parent.get_id()));
     }
 }

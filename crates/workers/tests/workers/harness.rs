@@ -61,12 +61,17 @@ impl Application for TestApplication {
     }
 
     /// Every balance is 10. A dependent transaction pays only after another one, and its removal may leave the next first.
-    fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<FeeVerdict> {
+    fn find_unpaid(
+        _state: &State,
+        ancestors: &[(&Block, &BlockDebits)],
+        block: &Block,
+        overlay: &mut OverlayBuilder<'_>,
+    ) -> Vec<FeeVerdict> {
         let sum_debits =
             |signer| ancestors.iter().map(|(_, debits)| debits.get_amount(&signer)).sum::<u128>();
         let get_verdict = |(index, item): (usize, &Transaction)| {
             if sum_debits(item.get_signer()) >= 10
-                || state.get_value(DRAINING_PAYLOAD).is_some()
+                || overlay.get_value(DRAINING_PAYLOAD).is_some()
                 || index == 0 && item.get_payload() == DEPENDENT_PAYLOAD
             {
                 FeeVerdict::Unpaid
@@ -78,7 +83,12 @@ impl Application for TestApplication {
     }
 
     fn find_uncertain(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
-        let pairs = block.get_transactions().iter().zip(Self::find_unpaid(state, ancestors, block));
+        let pairs = block.get_transactions().iter().zip(Self::find_unpaid(
+            state,
+            ancestors,
+            block,
+            &mut OverlayBuilder::new(state),
+        ));
         pairs
             .map(|(item, verdict)| verdict != FeeVerdict::Paid || item.get_payload() == DEPENDENT_PAYLOAD)
             .collect()
