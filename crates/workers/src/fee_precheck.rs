@@ -3,58 +3,77 @@
 //! The bounds cover every checked transaction, and every ancestor above the oldest state that was read. If no payer's
 //! debits exceed its balance in that sum, any subset pays in any order. Otherwise the draft gets the ordinary check.
 
+use std::borrow::Cow;
+
 use foldhash::HashSet;
 use jonquil_state::{Application, BlockDebits, DebitRates, FeeBounds, State};
-use jonquil_types::limits::{MAX_BLOCK_TRANSACTIONS, MAX_HEIGHT_WINDOW};
-use jonquil_types::{Block, BlockId, Height, Transaction, TransactionId};
+use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_HEIGHT_WINDOW};
+use jonquil_types::{Block, BlockId, Height, Transaction};
 
-/// The precheck starts again beyond this many transactions.
-const MAX_CHECKED_COUNT: usize = 4 * MAX_BLOCK_TRANSACTIONS;
+/// The precheck starts again beyond this size of its transactions.
+const MAX_CHECKED_BYTES: usize = 4 * MAX_BLOCK_BYTES;
 
 #[derive(Default)]
 pub(crate) struct FeePrecheck {
     /// The height and the rates of the first state that was read. It is `None` before the first transaction.
     base: Option<(Height, DebitRates)>,
     bounds: FeeBounds,
-    transaction_ids: HashSet<TransactionId>,
+    /// The results of `get_address` for `transactions`. Another copy of one is checked again, which only raises a bound.
+    addresses: HashSet<usize>,
+    /// They are kept so that no other transaction gets their addresses.
+    transactions: Vec<Transaction>,
+    byte_count: usize,
     block_ids: HashSet<BlockId>,
 }
 
+/// Unlike the ID, it needs no read of the transaction, which is in the cache of another core.
+fn get_address(transaction: &Transaction) -> usize {
+    transaction.as_bytes().as_ptr().addr()
+}
+
 impl FeePrecheck {
-    pub(crate) fn clear_checks(&mut self) {
+    /// Forgets all checks. A proposal waits for this, so the memory is left to [`Self::release_memory`].
+    pub(crate) fn end_checks(&mut self) {
         self.base = None;
-        self.bounds.clear_bounds();
-        self.transaction_ids.clear();
-        self.block_ids.clear();
+    }
+
+    pub(crate) fn release_memory(&mut self) {
+        if self.base.is_none() {
+            self.bounds.clear_bounds();
+            self.addresses.clear();
+            self.transactions.clear();
+            self.block_ids.clear();
+            self.byte_count = 0;
+        }
+    }
+
+    /// Ignores the transactions that it has checked before.
+    pub(crate) fn add_transactions<'a, A: Application>(
+        &mut self,
+        state: &State,
+        transactions: impl IntoIterator<Item = Cow<'a, Transaction>>,
+    ) {
+        let (height, rates) = (state.get_height(), A::read_debit_rates(state));
+        self.base.take_if(|base| {
+            base.1 != rates
+                || !(base.0..base.0 + MAX_HEIGHT_WINDOW).contains(&height)
+                || self.byte_count > MAX_CHECKED_BYTES
+        });
+        self.release_memory();
+        let (_, rates) = self.base.get_or_insert((height, rates));
+        if self.bounds.is_uncertain() {
+            return;
+        }
+        let start = self.transactions.len();
+        let is_new = |item: &Cow<Transaction>| self.addresses.insert(get_address(item));
+        self.transactions.extend(transactions.into_iter().filter(is_new).map(Cow::into_owned));
+        self.byte_count += self.transactions[start..].iter().map(Transaction::get_size).sum::<usize>();
+        A::add_fee_bounds(state, &self.transactions[start..], rates, &mut self.bounds);
     }
 
     /// Returns the height above which the ancestors of a draft must be added, unless the precheck is empty or of no use.
     pub(crate) fn get_base_height(&self) -> Option<Height> {
         self.base.as_ref().map(|base| base.0).filter(|_| !self.bounds.is_uncertain())
-    }
-
-    /// Ignores the transactions that it has checked before.
-    pub(crate) fn add_transactions<A: Application>(&mut self, state: &State, transactions: &[Transaction]) {
-        let (height, rates) = (state.get_height(), A::read_debit_rates(state));
-        let is_stale = |base: &(Height, DebitRates)| {
-            base.1 != rates || !(base.0..base.0 + MAX_HEIGHT_WINDOW).contains(&height)
-        };
-        if self.base.as_ref().is_some_and(is_stale) || self.transaction_ids.len() > MAX_CHECKED_COUNT {
-            self.clear_checks();
-        }
-        let (_, rates) = self.base.get_or_insert((height, rates));
-        if self.bounds.is_uncertain() {
-            return;
-        }
-        // A pass of its own, so that the cache misses overlap.
-        let ids = Vec::from_iter(transactions.iter().map(Transaction::get_id));
-        let pairs = transactions.iter().zip(ids).filter(|(_, id)| self.transaction_ids.insert(*id));
-        A::add_fee_bounds(
-            state,
-            &Vec::from_iter(pairs.map(|(item, _)| item.clone())),
-            rates,
-            &mut self.bounds,
-        );
     }
 
     /// `debits` are those of `block` at `rates`.

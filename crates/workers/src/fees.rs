@@ -1,5 +1,6 @@
 //! The worker for `Action::CheckFees`. It reads the committed state, and the undecided writes if a fee of a draft is uncertain.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::iter::repeat;
 use std::marker::PhantomData;
@@ -43,6 +44,7 @@ impl<A: Application> FeeWorker<A> {
 
     pub fn handle_job(&mut self, job: FeeJob) -> Event {
         if let FeeJob::Preparation(ancestors) = &job {
+            self.precheck.release_memory();
             // The lock is released first, so that no commit waits for the sums.
             let (height, rates) = {
                 let state = &self.committed.read_committed().state;
@@ -50,9 +52,7 @@ impl<A: Application> FeeWorker<A> {
             };
             self.sum_debits(ancestors, height, rates);
         }
-        if let FeeJob::Candidates(transactions) = &job {
-            self.precheck.add_transactions::<A>(&self.committed.read_committed().state, transactions);
-        }
+
         let read_funding = |transactions: &[_]| {
             let state = &self.committed.read_committed().state;
             FundingList { height: state.get_height(), items: A::read_funding(state, transactions) }
@@ -62,7 +62,12 @@ impl<A: Application> FeeWorker<A> {
                 FeeReport::Submission { funding: read_funding(&transactions), transactions }
             }
             FeeJob::Audit(transactions) => FeeReport::Audit(read_funding(&transactions)),
-            FeeJob::Preparation(_) | FeeJob::Candidates(_) => FeeReport::Preparation,
+            FeeJob::Preparation(_) => FeeReport::Preparation,
+            FeeJob::Candidates(transactions) => {
+                let state = &self.committed.read_committed().state;
+                self.precheck.add_transactions::<A>(state, transactions.into_iter().map(Cow::Owned));
+                FeeReport::Preparation
+            }
             FeeJob::Proposal { ancestors, draft } if self.is_certain(&ancestors, &draft) => {
                 FeeReport::Proposal { block: draft, unpaid_ids: Vec::new() }
             }
@@ -111,11 +116,11 @@ impl<A: Application> FeeWorker<A> {
         let state = &committed.read_committed().state;
         let mut is_prechecked = false;
         if self.precheck.get_base_height().is_some() && state.get_height() < draft.get_height() {
-            self.precheck.add_transactions::<A>(state, draft.get_transactions());
+            self.precheck.add_transactions::<A>(state, draft.get_transactions().iter().map(Cow::Borrowed));
             self.sum_debits(ancestors, state.get_height(), A::read_debit_rates(state));
             is_prechecked = self.precheck.is_certain(ancestors.iter().map(Arc::as_ref), draft);
         }
-        self.precheck.clear_checks();
+        self.precheck.end_checks();
         is_prechecked
             || self
                 .list_ancestors(state, ancestors, draft)
