@@ -73,6 +73,8 @@ pub(super) struct FeeState {
     removed_count: u64,
     /// The arrivals since the last `FeeJob::Candidates`, while this validator is about to propose.
     candidates: Option<Vec<Transaction>>,
+    /// The committed height at the last such job, or when `candidates` were last dropped.
+    candidate_height: Height,
 }
 
 impl FeeState {
@@ -121,6 +123,7 @@ impl Mempool {
             audited_ids: Vec::new(),
             removed_count: 0,
             candidates: None,
+            candidate_height: Height(0),
         });
     }
 
@@ -152,8 +155,15 @@ impl Mempool {
     pub fn poll_candidates(&mut self, is_upcoming_proposer: bool, min_count: usize) -> Option<FeeJob> {
         let fees = self.fees.as_mut()?;
         fees.candidates = is_upcoming_proposer.then(|| fees.candidates.take().unwrap_or_default());
-        let candidates = fees.candidates.as_mut().filter(|it| it.len() >= min_count.max(1))?;
-        Some(FeeJob::Candidates(std::mem::take(candidates)))
+        let candidates = fees.candidates.as_mut()?;
+        let is_due = candidates.len() >= min_count.max(1);
+        // Arrivals that take two commits to fill a job would be in blocks before their check.
+        if !is_due && self.committed_height < fees.candidate_height + 2 {
+            return None;
+        }
+        fees.candidate_height = self.committed_height;
+        let candidates = std::mem::take(candidates);
+        is_due.then_some(FeeJob::Candidates(candidates))
     }
 
     /// Returns the audit that is due. Call it after each event, and at least 20 times a second.
