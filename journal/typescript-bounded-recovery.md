@@ -7,12 +7,43 @@ So a pause of the client itself suspended its nearest endpoint, and moved a back
 
 ## Design
 
-- **A window of reads** (`transport/budget.ts`): 32 to 1,024 in flight, the observed throughput times 1.25 baseline latencies plus 50 ms. The baseline is the latency with at most 32 in flight, so a distant or slow endpoint gets a large window, and a full link a small one.
-- **The newest waiting read goes first,** and every eighth permit goes to the oldest. A backlog then uses only the spare capacity, and no read is refused before its deadline.
+- **A window of reads** (`transport/budget.ts`): 32 to 1,024 in flight, the observed throughput times 1.25 baseline latencies plus 50 ms. The baseline is the latency with at most 32 in flight, so a distant or slow endpoint gets a large window, and a full link a small one. Above 200 ms, a backlog has it measured again every few latencies.
+- **Reads that have waited under 200 ms go first,** then the newest, and every eighth permit goes to the oldest. A backlog then uses only the spare capacity, and no read is refused before its deadline.
 - **One token bucket** of 256. A success adds 0.1, and time adds 10 a second. A successful retry gets its token back. Optional probes need a bucket that is half full.
 - **A timeout counts from the last answer to an earlier call,** and restarts after a pause of the process, three times at most. Only then does it close the connection.
 - **`certificatesOnce`,** and no decoding of a header that was just verified.
 - **The first endpoint that is not distant,** by the shortest round trip ever seen, which no queue can increase. A node whose median answer takes 250 ms more displaces no earlier one, until its next probe.
+
+## Results
+
+`npm run benchmark:recovery -- --pause client` (or `link`, `node`): four validators behind a proxy with regional delays, 400 reads and 50 payments a second, and a pause of 3 s. Headers count as 6.3 KB, and the link has 1.3 times the rate that each library needs.
+A second is normal if 99% of its reads take at most 500 ms, and of its payments 1 s. `--library` selects another build. Three cores of a busy machine, three runs each, with the same node binary.
+
+| | Commit 8ed013ae | Now |
+|---|---|---|
+| Normal rate; bytes per read | 24.9 Mbit/s; 7,340 | 4.7 Mbit/s; 1,420 |
+| Seconds to normal service: client paused | 9, 9, 9 | 1, 1, 1 |
+| Link paused | 8, 8, 8 | 2, 2, 3 |
+| Nearest node paused | 2, 2, 1 | 0, 0, 0 |
+| Client paused: calls for the 5,200 reads of the next 13 s; those at distant nodes | 7,306 to 8,091; 2,106 to 3,396 | 5,200; 0 |
+| Their p50; p99 in ms | 810 to 1,450; 3,800 to 4,000 | 104 to 114; 7,960 to 8,200 |
+
+No read or payment was lost in these runs. The earlier library did not collapse for good, as the Rust one did, because closing a connection discards its queue. **The cost** is in the last row: the reads of the pause itself wait longer, and new ones take 100 to 200 ms until those are done.
+After a link pause of 8 s, service was normal in 5 s, but 1,707 of the backlog's reads reached their deadline (one run).
+
+`certificatesOnce` gives the first row, and nothing else: with a node that lacks it, the new library also recovers in 1 s (one run).
+
+## What failed
+
+| Version | Seconds | Cause |
+|---|---|---|
+| The window moves by one per answer | Client: 9 | It reacted one latency late, and oscillated |
+| The window follows Little's law | Client: 1, 6, 6. Link: 12, 8 | I first blamed the busy machine. But the resend timeout had sent the whole backlog to three standbys, whose confirmations and certificates took all spare capacity |
+| Only the oldest transaction is copied | Client: 1, 1, 1. Link: 2, 13, 2 | Traces of slower runs showed that the resends after the return exceeded their timeout, which suspended the nearest node again. Other traffic also inflated the baseline |
+| Four times that timeout during a backlog of reads, and a new baseline each second | Link: 7, 4, 4, 11, 2 | Each measurement buried a few reads in the stack |
+| Recent reads in their order, and no measurement below 200 ms | Link: 2, 2, 2, and the results above | |
+
+`readTimeoutMs` is the deadline of `8 T`, because one connection also carries bulk reads. It gains little here, as a timeout closes the connection.
 
 ## Bounds
 
@@ -39,9 +70,9 @@ So a pause of the client itself suspended its nearest endpoint, and moved a back
 | Snapshot of a book | One read per 200 ms, until `streamTimeoutMs` |
 | Resend after `RateLimited` or `PredecessorMissing` | After 50 ms to 1 s, as the node asks. At most 4,096 transactions of a session |
 | Resend after a failure | Once to each endpoint, and then a pause of 200 ms, until the refusal or the end of the window |
-| [Copy to a standby](typescript-copies.md) | Each transaction once to each of at most three. A further standby per `resendTimeoutMs`, or per 100 ms before a cancel, or after a failure, which excludes that one for 1 s |
-| Failover without a confirmation | After two timeouts, which double from `resendTimeoutMs` to eight times that |
-| Return of a busy session to the preferred endpoint | Once per 5 s |
+| [Copy to a standby](typescript-copies.md) | After a timeout, only the oldest transaction, or 33 from a removal. Before a cancel, all. Each goes once to each of at most three. A further standby per `resendTimeoutMs`, or per 100 ms before a cancel, or after a failure, which excludes that one for 1 s |
+| Failover without a confirmation | After two timeouts, which double from `resendTimeoutMs` to eight times that. At least four times that while reads wait and the endpoint answers |
+| Return of a busy session to the preferred endpoint | Once per 5 s, or per suspension that ends |
 | Fee check before a waiting cancel | 64 transactions per 100 ms, block interval or quarter of the cancel's age, whichever is longest |
 | Repeated signing of a skip | After 200 ms, doubling, until the window ends |
 | Expiry scan | One for the client, with 16 reads at a time and a pause of 200 ms. It keeps the newest 262,144 IDs. Three lookups per transaction and `expiryTimeoutMs` if it fails |

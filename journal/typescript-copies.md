@@ -5,10 +5,10 @@ After the last, a third endpoint that answered its probe after the failover was 
 
 **Cause.** The session gave up its endpoint before it knew that the next one was better. No probe can show that.
 
-**Design** (`submission/copies.ts`). The session stays, and keeps resending. Standbys get copies, at once if a cancel waits behind a rate-limited transaction, and otherwise after the resend timeout.
+**Design** (`submission/copies.ts`). The session stays, and keeps resending. Standbys get copies, at once if a cancel waits behind a rate-limited transaction, and otherwise after the resend timeout, then [only of the oldest](typescript-bounded-recovery.md#what-failed).
 
 - A failed copy only removes its standby for 1 s. It ends no transaction, revokes no acceptance, and counts as no attempt.
-- The session moves when a transaction is confirmed that a standby has accepted, and that the active endpoint has not, or not in time. If no standby takes the copies, the active endpoint gets them again. A second timeout is the endpoint's own failure.
+- The session moves when a transaction is confirmed that a standby has accepted, or has proven first, and that the active endpoint has not accepted, or not confirmed in time. If no standby takes the copies, the active endpoint gets them again. A second timeout is the endpoint's own failure.
 - A cancel waits 1 s instead of 400 ms for a transaction whose copy is unanswered or accepted.
 
 The probes, their ages, the exclusions and the exception from the pause are deleted.
