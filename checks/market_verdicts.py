@@ -95,7 +95,8 @@ def check_market_coverage(history: History) -> Iterator[str]:
     )
     yield from (f"only {count} {name}" for name, count in cases.items() if count < MIN_CASE_COUNT)
     reasons = {end.reason for _, _, ends in list_order_ends(history) for end in ends}
-    yield from (f"no order ended as {reason}" for reason in END_REASONS if reason not in reasons)
+    # Only a new order ID, which the latest rules refuse, ends an order as replaced.
+    yield from (f"no order ended as {it}" for it in END_REASONS if it not in {*reasons, "replaced"})
 
 
 MARKET_CHECKS = [check_market_rules, check_orders, check_allowances, check_order_ends, check_market_coverage]

@@ -37,7 +37,7 @@ exemption. On the library and the rules of 8ed013ae, 100 seeds with four validat
 | Clock errors from -7 to 12 s | 78 | 56 `post_dated_window`, 17 `operation_undone`, 4 `false_voiding`, 1 `deadline_missed` |
 
 With only `payment_order` checked, 20 seeds of the last program failed. Those runs sent no trailing cancels, which none of the last row's violations depends on.
-The defects `uncapped-clock` and `decreasing-valid-from` keep the checks able to fail.
+With the change, 400 further seeds with 4 to 7 validators and all faults pass. The defects `uncapped-clock` and `decreasing-valid-from` keep the checks able to fail.
 
 Writing `payment_order` showed one more hole: a default session ended with the window of a discarded transaction, although an earlier payment with a longer lifetime could still execute.
 

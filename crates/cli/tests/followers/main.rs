@@ -73,7 +73,8 @@ fn chain_of_followers_survives_a_killed_upstream_and_empty_disks() {
 
     cluster.localnet.kill_node(2).unwrap();
     cluster.wait_for_phase(archive, "stalled");
-    let signed = cluster.workspace.run_json("tx transfer --account 900 --to 901 --amount 1 --sign-only");
+    let transfer = cluster.add_endpoint(archive, "tx transfer --account 900 --to 901 --amount 1 --sign-only");
+    let signed = cluster.workspace.run_json(&transfer);
     let submission = format!("tx submit {}", signed["transaction"].as_str().unwrap());
     cluster.workspace.assert_failure(&cluster.add_endpoint(archive, &submission), "ChainStalled");
     cluster.localnet.kill_all().unwrap();

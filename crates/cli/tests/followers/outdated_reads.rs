@@ -39,7 +39,7 @@ const LATEST_READS: [&str; 24] = [
 ];
 /// The other commands with `--endpoints`. They print proven commits, each node's own status, or the heights of a stream.
 /// A node that is cut off refuses to deny a transaction.
-const OTHER_COMMANDS: [&str; 10] = [
+const OTHER_COMMANDS: [&str; 11] = [
     "query transaction",
     "tx",
     "watch",
@@ -49,6 +49,7 @@ const OTHER_COMMANDS: [&str; 10] = [
     "archive",
     "load",
     "read-load",
+    "indexer",
     "check",
 ];
 

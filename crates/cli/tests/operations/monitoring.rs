@@ -27,8 +27,8 @@ fn assert_halt(Network { workspace, alice, .. }: &Network, operator: &Operator, 
     for value in [&status, &line] {
         assert!(value["phase"] == "halted" && value["haltHeight"] == halt_height, "{value}");
     }
-    let signed =
-        workspace.run_json(&format!("tx transfer --key alice.key --to {alice} --amount 1 --sign-only"));
+    let signed = workspace
+        .run_json(&format!("tx transfer --key alice.key --to {alice} --amount 1 --sign-only {endpoint}"));
     let submission = format!("tx submit {} {endpoint}", signed["transaction"].as_str().unwrap());
     workspace.assert_failure(&submission, "ChainStalled: the node has halted");
 }
