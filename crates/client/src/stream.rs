@@ -352,8 +352,9 @@ impl<T> Stream<T> {
             false => Duration::ZERO,
         };
         let max_delay = timeout * MAX_DELAY_TIMEOUT_COUNT;
-        let [probe_delay, timeout, transfer_timeout] =
-            [self.topic.probe_delay, timeout, transfer_timeout].map(|duration| duration + idle_time);
+        let [timeout, transfer_timeout] = [timeout, transfer_timeout].map(|duration| duration + idle_time);
+        // Probes would cost more than the proofs that a long interval saves.
+        let probe_delay = if idle_time.is_zero() { self.topic.probe_delay } else { timeout };
         let received =
             source.wait_for_notification(&self.client, probe_delay, timeout, transfer_timeout).await;
         // It includes the waits of cancelled calls.

@@ -271,6 +271,26 @@ async fn a_long_idle_interval_omits_the_later_proofs_but_no_entry() {
 }
 
 #[tokio::test]
+async fn a_stream_with_a_long_idle_interval_receives_nothing_but_its_proofs() {
+    let chain = build_chain();
+    let node = chain.start_node().await;
+    chain.start_producing(Duration::from_millis(100));
+    let (sender, results) = std::sync::mpsc::channel();
+    let endpoint =
+        start_proxy(node.get_endpoint(), |_| {}, move |result| _ = sender.send(result.clone())).await;
+    let [idle_interval, resend_timeout] = [4, 30].map(Duration::from_secs);
+    let config = ClientConfig { idle_interval, resend_timeout, ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &[endpoint], config).unwrap();
+    let mut stream = client.subscribe_account_fills(get_address(0), None).await.unwrap();
+    let mut last_results = Vec::new();
+    for _ in 0..3 {
+        stream.receive_update().await.unwrap();
+        last_results = Vec::from_iter(results.try_iter());
+    }
+    assert!(matches!(&last_results[..], [result] if result.get("idle").is_some()), "{last_results:?}");
+}
+
+#[tokio::test]
 async fn a_replay_reads_the_entries_of_large_blocks_through_their_outlines() {
     let chain = Chain::new(1);
     let commit_block = |_| chain.commit_block(Vec::from_iter((0..1000).map(|_| chain.sign_transfer(1))));
