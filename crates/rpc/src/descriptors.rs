@@ -2,7 +2,10 @@
 
 /// A validator has one connection per channel with each peer.
 const DESCRIPTORS_PER_PEER: usize = 2;
-const MAX_RESERVED_COUNT: usize = 2048;
+/// The peers and the reserve share this many, or half of a lower limit.
+const MAX_SHARED_COUNT: usize = 2048;
+/// However many peers there are, the reserve keeps the inverse of this share of that, at the expense of the clients.
+const MIN_RESERVE_DIVISOR: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DescriptorBudget {
@@ -20,9 +23,14 @@ impl DescriptorBudget {
     }
 
     fn divide_limit(limit: usize, peer_count: usize) -> Self {
-        let free_count = limit.saturating_sub(DESCRIPTORS_PER_PEER * peer_count);
-        let reserved_count = MAX_RESERVED_COUNT.min(free_count.div_ceil(2));
-        Self { reserved_count, client_count: (free_count - reserved_count).max(1) }
+        let (shared_count, peer_descriptor_count) =
+            (MAX_SHARED_COUNT.min(limit.div_ceil(2)), DESCRIPTORS_PER_PEER * peer_count);
+        let withheld_count =
+            shared_count.max(peer_descriptor_count + shared_count / MIN_RESERVE_DIVISOR).min(limit);
+        Self {
+            reserved_count: withheld_count.saturating_sub(peer_descriptor_count),
+            client_count: (limit - withheld_count).max(1),
+        }
     }
 
     pub(crate) fn fit_connections(self, max_connections: u32) -> u32 {
@@ -42,8 +50,9 @@ mod tests {
     fn clients_get_only_what_the_peers_and_the_reserve_leave() {
         for (limit, peer_count, expected) in [
             (1024, 0, (512, 512)),
-            (1024, 400, (112, 112)),
-            (65_536, 400, (2048, 62_688)),
+            (512, 4, (248, 256)),
+            (1024, 400, (128, 96)),
+            (65_536, 400, (1248, 63_488)),
             (512, 400, (0, 1)),
         ] {
             let budget = DescriptorBudget::divide_limit(limit, peer_count);
