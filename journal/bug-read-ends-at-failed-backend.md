@@ -26,10 +26,12 @@ A candidate whose block cannot be verified counts with its claim, because the cl
 
 **Cost:** Two more calls and one more round trip per trial.
 
-**Limit:** A backend that proves the current block and withholds other answers, or that refuses `getStatus`, keeps its connection. The balancer is then a faulty endpoint: its answers fail or are marked as outdated, and the client needs a second one.
-The expected failure `read_leaves_a_current_backend_that_withholds_state` shows it. Treating `NodeBehind` from the only endpoint like a false answer, with one repetition on a new connection, passes it.
-But an honest backend gives that answer too: in `search_keeps_a_current_backend_whose_epoch_is_new_to_the_client`, the client then left a backend at height 402 for one at 201. It was not kept.
-Repeating the read on a trial connection, and keeping that only if the present one refuses again, was not built.
+**A backend that proves the current block and withholds other answers** at first kept its connection. Treating `NodeBehind` from the only endpoint like a false answer, with one repetition on a new connection, left it.
+But an honest backend gives that answer too: in `search_keeps_a_current_backend_whose_epoch_is_new_to_the_client`, the client then left a backend at height 402 for one at 201.
+Now a search repeats the last refused read on its first trial connection, if the present backend proves the height that the read requires. It keeps the trial if that answers and the present one refuses again
+(`read_leaves_a_current_backend_that_withholds_state`).
+
+**Limit:** A backend that refuses `getStatus` keeps its connection. The balancer is then a faulty endpoint, and the client needs a second one.
 
 **Test:** `read_leaves_a_backend_that_claims_a_false_height`.
 

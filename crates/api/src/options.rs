@@ -6,7 +6,7 @@ const OMIT_OUTCOMES: (&str, &str) = ("outcomes", "false");
 const SPLIT_CONFIRMATIONS: (&str, &str) = ("splitConfirmations", "true");
 const EARLY_RECEIPTS: (&str, &str) = ("earlyReceipts", "true");
 const CERTIFICATES_ONCE: (&str, &str) = ("certificatesOnce", "true");
-const READ_TIMEOUT: &str = "readTimeoutMs";
+const BOOKS_ONCE: (&str, &str) = ("booksOnce", "true");
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ConnectionOptions {
@@ -23,23 +23,30 @@ pub struct ConnectionOptions {
     /// Sends each certified header once, in a notification of its own, so that a lag does not enlarge the answers. Off
     /// by default, because the client must store those headers. See `journal/client-recovery.md`.
     pub sends_certificates_once: bool,
+    /// Refers to an equal earlier result of `getOrderBook`, which saves a busy client half of their bytes. Off by default,
+    /// because the client must store those results. See `journal/client-recovery.md`.
+    pub sends_books_once: bool,
     /// A read that has waited in the node for longer is refused.
     pub read_timeout: Option<Duration>,
 }
 
 impl ConnectionOptions {
     /// The names and values that the client library sets.
-    pub const LIBRARY_QUERY: [(&str, &str); 3] = [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS, EARLY_RECEIPTS];
+    pub const LIBRARY_QUERY: [(&str, &str); 5] =
+        [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS, EARLY_RECEIPTS, CERTIFICATES_ONCE, BOOKS_ONCE];
+    /// The name of the option `read_timeout`.
+    pub const READ_TIMEOUT: &str = "readTimeoutMs";
 
     pub fn from_query(query: &str) -> Self {
         let pairs = query.split('&').filter_map(|option| option.split_once('='));
         let has_pair = |expected| pairs.clone().any(|pair| pair == expected);
-        let read_timeout_ms = pairs.clone().find(|pair| pair.0 == READ_TIMEOUT);
+        let read_timeout_ms = pairs.clone().find(|pair| pair.0 == Self::READ_TIMEOUT);
         Self {
             has_outcomes: !has_pair(OMIT_OUTCOMES),
             splits_confirmations: has_pair(SPLIT_CONFIRMATIONS),
             has_early_receipts: has_pair(EARLY_RECEIPTS),
             sends_certificates_once: has_pair(CERTIFICATES_ONCE),
+            sends_books_once: has_pair(BOOKS_ONCE),
             read_timeout: read_timeout_ms.and_then(|pair| pair.1.parse().ok()).map(Duration::from_millis),
         }
     }

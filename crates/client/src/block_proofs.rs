@@ -11,12 +11,11 @@ use jonquil_api::{
 use jonquil_state::MAX_PROVEN_HEIGHTS;
 use jonquil_types::{Committee, Height, ValidatorHistory};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::ancestry::{MissingEvidence, UnlinkedBlock};
 use crate::connection::Purpose;
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Endpoint, ReadResult};
 use crate::verification::check_min_height;
 use crate::{ClientError, VerificationError};
 
@@ -132,9 +131,9 @@ impl Endpoint {
         Ok(())
     }
 
-    async fn call_with_retries<R: DeserializeOwned>(
+    async fn call_with_retries<R: ReadResult>(
         &self,
-        method: &str,
+        method: &'static str,
         parameters: &(impl Serialize + Sync),
     ) -> Result<R, ClientError> {
         let (started_at, limit) =

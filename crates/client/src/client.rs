@@ -14,11 +14,12 @@ use crate::clock::process::ClientRegistration;
 use crate::confirmations::UnprovenStore;
 use crate::connection::Purpose;
 use crate::driver::Driver;
-use crate::endpoint::{Endpoint, EndpointState};
+use crate::endpoint::{CertificateStreams, Endpoint, EndpointState};
 use crate::expiry::ExpiryQueue;
 use crate::id_lists::IdListCache;
 use crate::page_sources::PageSources;
 use crate::recency::TipPolls;
+use crate::retry_budget::RetryBudget;
 use crate::routing::{EndpointIndex, RouteId, Router};
 use crate::unsent::get_signing_count;
 use crate::{ClientConfig, ClientError, EndpointAddress, VerifiedHeader, Verifier};
@@ -51,10 +52,14 @@ pub(crate) struct Context {
     pub endpoints: Vec<EndpointState>,
     pub driver: Driver,
     pub unproven: Mutex<UnprovenStore>,
+    pub certificates: CertificateStreams,
+    pub retry_budget: RetryBudget,
     /// Transactions with a lower signing number predate this client.
     pub first_signing_number: u64,
     pub registration: ClientRegistration,
     highest_height: AtomicU64,
+    /// The router keeps each route for good too.
+    shared_work: Mutex<BTreeMap<BTreeSet<EndpointIndex>, Arc<SharedWork>>>,
 }
 
 /// The endpoints of a view.
@@ -62,10 +67,16 @@ pub(crate) struct Route {
     pub id: RouteId,
     /// The endpoints are in order of preference, and there is at least one.
     pub order: Vec<EndpointIndex>,
-    pub tip_polls: TipPolls,
+    pub shared: Arc<SharedWork>,
     pub page_sources: PageSources,
-    pub expiry_queue: ExpiryQueue,
     active_endpoint: watch::Receiver<EndpointIndex>,
+}
+
+/// What all views with the same endpoints, in whatever order, do only once.
+#[derive(Default)]
+pub(crate) struct SharedWork {
+    pub tip_polls: TipPolls,
+    pub expiry_queue: ExpiryQueue,
 }
 
 /// Verified facts about one chain, shared by all of its clients in the process.
@@ -95,16 +106,10 @@ fn get_chain_cache(trusted: Committee) -> Arc<ChainCache> {
 }
 
 impl Route {
-    fn new(driver: &Driver, order: Vec<EndpointIndex>) -> Arc<Self> {
-        let (id, active_endpoint) = driver.add_route(&order);
-        Arc::new(Self {
-            id,
-            order,
-            tip_polls: TipPolls::default(),
-            page_sources: PageSources::default(),
-            expiry_queue: ExpiryQueue::default(),
-            active_endpoint,
-        })
+    fn new(context: &Context, order: Vec<EndpointIndex>) -> Arc<Self> {
+        let (id, active_endpoint) = context.driver.add_route(&order);
+        let shared = context.shared_work.lock().entry(order.iter().copied().collect()).or_default().clone();
+        Arc::new(Self { id, order, shared, page_sources: PageSources::default(), active_endpoint })
     }
 
     /// Returns a receiver of the active endpoint, which changes with the next failover.
@@ -155,12 +160,15 @@ impl Client {
             genesis_committee: genesis.to_committee(),
             chain: get_chain_cache(trusted),
             unproven: Mutex::default(),
+            certificates: CertificateStreams::default(),
+            retry_budget: RetryBudget::new(),
             first_signing_number: get_signing_count(),
             registration,
             highest_height: 0.into(),
+            shared_work: Mutex::default(),
         });
         let max_read_attempt_count = context.config.max_read_attempt_count;
-        let route = Route::new(&context.driver, (0..names.len()).collect());
+        let route = Route::new(&context, (0..names.len()).collect());
         Ok(Self {
             context,
             route,
@@ -182,7 +190,7 @@ impl Client {
         assert!(!indexes.is_empty(), "indexes must not be empty");
         let count = self.context.endpoints.len();
         assert!(indexes.iter().all(|&index| index < count), "indexes {indexes:?} must be below {count}");
-        Self { route: Route::new(&self.context.driver, indexes.to_vec()), ..self.clone() }
+        Self { route: Route::new(&self.context, indexes.to_vec()), ..self.clone() }
     }
 
     pub(crate) fn with_first_endpoint(&self, index: EndpointIndex) -> Self {

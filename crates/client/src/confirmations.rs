@@ -61,11 +61,16 @@ impl UnprovenStore {
 }
 
 impl Endpoint {
-    async fn handle_notification(&self, batch: &ConfirmationBatch) -> Result<(), ClientError> {
+    async fn handle_notification(
+        &self,
+        connection: &Connection,
+        mut batch: ConfirmationBatch,
+    ) -> Result<(), ClientError> {
+        self.attach_header(connection, &mut batch).await?;
         let (height, delivery) =
             (batch.height, Delivery { endpoint: self.index, received_at: Instant::now().into() });
         if let Some(commitment) = batch.unproven {
-            UnprovenReceipts::from_batch(batch, commitment)
+            UnprovenReceipts::from_batch(&batch, commitment)
                 .and_then(|receipts| {
                     self.context.unproven.lock().insert_receipts(self.index, height, receipts)
                 })
@@ -77,8 +82,9 @@ impl Endpoint {
         }
         let header =
             self.verify_answer(|verifier| verifier.resolve_header(height, &batch.certified_header)).await?;
+        self.context.certificates.arrival_signal.notify_waiters();
         if !batch.transactions.is_empty() {
-            let confirmations = prove_batch(batch, &header).map_err(|error| self.reject_answer(error))?;
+            let confirmations = prove_batch(&batch, &header).map_err(|error| self.reject_answer(error))?;
             self.report_confirmations(confirmations, delivery);
         }
         self.prove_receipts(&header, delivery);
@@ -116,7 +122,8 @@ pub(crate) async fn receive_confirmations(
     let get_endpoint = || Some(context.upgrade()?.get_endpoint(index));
     while let Ok(Ok(batch)) = subscription.receive_notification().await {
         let Some(endpoint) = get_endpoint() else { return };
-        if let Err(error) = endpoint.handle_notification(&batch).await {
+        let Some(connection) = connection.upgrade() else { return };
+        if let Err(error) = endpoint.handle_notification(&connection, batch).await {
             tracing::warn!(endpoint = endpoint.get_name(), %error, "a confirmation failed verification");
             break;
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use jonquil_api::coalescing::{CoalescingWriter, FlushHandle};
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use jonquil_api::methods::{self, SubscriptionMethods};
-use jonquil_api::{ErrorData, ErrorKind, RpcError, format_truncated};
+use jonquil_api::{ConnectionOptions, ErrorData, ErrorKind, RpcError, format_truncated};
 use jsonrpsee::client_transport::ws::{WsHandshakeError, WsTransportClientBuilder};
 use jsonrpsee::core::client::{self as json_rpc, ClientT, SubscriptionClientT, TransportSenderT};
 use jsonrpsee::core::traits::ToRpcParams;
@@ -21,8 +21,10 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::io::InspectReader;
 
-use crate::message_limits::LimitedReceiver;
+use crate::endpoint::{HeaderStore, SharedProbe};
+use crate::message_receiver::MessageReceiver;
 use crate::notification_queue::NotificationQueue;
+use crate::read_window::ReadWindow;
 use crate::{ClientConfig, ClientError, EndpointAddress};
 
 /// Further calls wait for the socket.
@@ -63,6 +65,26 @@ pub(crate) struct Connection {
     pub next_sequence: AtomicU64,
     received_bytes: Arc<AtomicU64>,
     is_replaced: AtomicBool,
+    pub headers: Arc<HeaderStore>,
+    pub probe: SharedProbe,
+    pub window: Arc<ReadWindow>,
+}
+
+impl Purpose {
+    pub fn get_call_timeout(self, request_timeout: Duration) -> Duration {
+        request_timeout.saturating_mul(if self == Self::Bulk { BULK_TIMEOUT_FACTOR } else { 1 })
+    }
+}
+
+/// A timeout in two parts. After a pause of this process, the second lets it read the answers that its sockets hold.
+pub(crate) async fn timeout_across_pause<F: Future + Unpin>(
+    duration: Duration,
+    mut future: F,
+) -> Option<F::Output> {
+    match timeout(duration - duration / 4, &mut future).await {
+        Ok(output) => Some(output),
+        Err(_) => timeout(duration / 4, future).await.ok(),
+    }
 }
 
 struct NamedParameters<T>(T);
@@ -117,13 +139,17 @@ impl Connection {
         let writer = CoalescingWriter::new(writer);
         let flush_handle = writer.get_flush_handle();
         let stream = InspectReader::new(tokio::io::join(reader, writer), count_bytes);
+        let (request_timeout, mut url) = (config.request_timeout, address.url.clone());
+        let call_timeout = purpose.get_call_timeout(request_timeout);
+        url.query_pairs_mut()
+            .append_pair(ConnectionOptions::READ_TIMEOUT, &call_timeout.as_millis().to_string());
         // With a stream of our own, the transport follows no redirect that an untrusted node sends.
         let (sender, receiver) = WsTransportClientBuilder::default()
             .max_request_size(MAX_REQUEST_BYTES)
             .max_response_size(MAX_RESPONSE_BYTES)
             .max_frame_size(MAX_RESPONSE_BYTES)
             .set_headers(address.headers.clone())
-            .build_with_stream(address.url.clone(), stream)
+            .build_with_stream(url, stream)
             .await
             .map_err(|error| match error {
                 WsHandshakeError::Rejected { status_code: 429 } => {
@@ -132,12 +158,15 @@ impl Connection {
                 WsHandshakeError::Rejected { status_code: ..500 } => ConnectError::from(error),
                 error => GatewayError(error.into()).into(),
             })?;
-        let request_timeout = config.request_timeout;
+        let headers = Arc::new(HeaderStore::default());
         let client = json_rpc::Client::builder()
             .request_timeout(TRANSPORT_TIMEOUT)
             .max_concurrent_requests(MAX_QUEUED_CALLS)
             .max_buffer_capacity_per_subscription(MAX_QUEUED_NOTIFICATIONS)
-            .build_with_tokio(FlushingSender { sender, flush_handle }, LimitedReceiver(receiver));
+            .build_with_tokio(
+                FlushingSender { sender, flush_handle },
+                MessageReceiver { receiver, headers: headers.clone(), results: Default::default() },
+            );
         let names = methods::CONFIRMATIONS;
         let subscription = client.subscribe(names.subscribe, [(); 0], names.unsubscribe).await;
         let subscription = subscription.map_err(|error| GatewayError(error.into()))?;
@@ -149,6 +178,10 @@ impl Connection {
             next_sequence: 0.into(),
             received_bytes,
             is_replaced: false.into(),
+            headers,
+            probe: SharedProbe::default(),
+            // By default that exceeds the time for which a node waits for `minHeight`, which is no sign of a queue.
+            window: ReadWindow::new(call_timeout / 2),
         };
         Ok((Arc::new(connection), NotificationQueue::new(subscription)))
     }
@@ -171,13 +204,24 @@ impl Connection {
         method: &str,
         parameters: impl Serialize + Send,
     ) -> Result<R, ClientError> {
-        let mut answer = pin!(self.call_without_timeout(method, parameters));
-        let factor = if self.purpose == Purpose::Bulk { BULK_TIMEOUT_FACTOR } else { 1 };
-        let result = match timeout(self.request_timeout.saturating_mul(factor), &mut answer).await.ok() {
-            None if self.purpose == Purpose::Bulk => self.wait_for_transfer(answer).await,
+        let answer = pin!(self.call_without_timeout(method, parameters));
+        self.wait_for_answer(answer).await.unwrap_or_else(|| Err(self.build_timeout_error()))
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.purpose == Purpose::Bulk
+    }
+
+    pub fn get_call_timeout(&self) -> Duration {
+        self.purpose.get_call_timeout(self.request_timeout)
+    }
+
+    /// Returns `None` after the timeout of a call.
+    pub async fn wait_for_answer<F: Future + Unpin>(&self, mut answer: F) -> Option<F::Output> {
+        match timeout_across_pause(self.get_call_timeout(), &mut answer).await {
+            None if self.is_bulk() => self.wait_for_transfer(answer).await,
             result => result,
-        };
-        result.unwrap_or_else(|| Err(self.build_timeout_error()))
+        }
     }
 
     pub async fn call_without_timeout<R: DeserializeOwned>(

@@ -210,7 +210,7 @@ impl Context {
 }
 
 async fn probe_endpoint(endpoint: Endpoint) {
-    let header = endpoint.fetch_tip(endpoint.context.chain.verifier.get_known_heights()).await;
+    let header = endpoint.fetch_tip().await;
     let result = header.map(|header| header.get_height());
     endpoint.context.handle_event(Event::Probed { endpoint: endpoint.index, result });
 }

@@ -1,6 +1,9 @@
 //! One node as the client sees it: two lazy connections, and the calls that the router asks for.
 
 mod backends;
+mod certificates;
+mod probes;
+mod read_calls;
 
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -8,44 +11,46 @@ use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, stream};
 use jonquil_api::{
-    Base64, BlockDetail, GetBlockParameters, GetTransactionParameters, NodeStatus,
-    SendTransactionsParameters, SubmissionResult, TransactionResult, TransactionStatus, locks, methods,
+    Base64, GetTransactionParameters, NodeStatus, SendTransactionsParameters, SubmissionResult,
+    TransactionResult, TransactionStatus, locks, methods,
 };
 use jonquil_types::{Height, Timestamp, Transaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::backends::BackendSearch;
 pub(crate) use self::backends::is_unhealthy_answer;
+use self::backends::{BackendSearch, RefusedRead};
+pub(crate) use self::certificates::{CertificateStreams, HeaderStore};
+pub(crate) use self::probes::SharedProbe;
+pub(crate) use self::read_calls::ReadResult;
 use crate::client::Context;
 use crate::confirmations::receive_confirmations;
-use crate::connection::{Connection, Purpose};
+use crate::connection::{Connection, Purpose, timeout_across_pause};
 use crate::connector::{Confirmations, Connector};
 use crate::method_pauses::MethodPauses;
 use crate::routing::{EndpointIndex, Event, Fault, LINGER_FACTOR, Reply};
 use crate::verification::HeaderMap;
-use crate::{ClientError, EndpointAddress, TransactionLookup, VerificationError, VerifiedHeader};
+use crate::{ClientError, EndpointAddress, TransactionLookup, VerificationError};
 
-/// Further reads wait in the client, so that a submission never queues behind more of them.
-const MAX_CONCURRENT_READS: usize = 1024;
 /// Lookups of the confirmations that one response had no room for. The value is below a node's queue of disk reads.
 const CONCURRENT_LOOKUP_COUNT: usize = 64;
 /// A retry hint covers one call, but all concurrent lookups wait for it.
 const MIN_LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Connections to one endpoint on which one read is tried.
-const MAX_READ_CONNECTION_COUNT: usize = 3;
 
 pub(crate) struct EndpointState {
     pub connector: Connector,
     backend_search: BackendSearch,
+    /// The next search repeats it on a trial connection.
+    refused_read: locks::Mutex<Option<RefusedRead>>,
     /// The time of the last fault or unhealthy answer.
     failed_at: locks::Mutex<Option<Instant>>,
+    /// When the router was last told that the node works off a backlog of reads.
+    drained_at: locks::Mutex<Option<Instant>>,
     /// Held by the task of `Endpoint::watch_confirmation`.
     watch_lock: Arc<Mutex<()>>,
     pauses: MethodPauses,
-    read_permits: Semaphore,
     pub linking_lock: Mutex<()>,
 }
 
@@ -62,14 +67,14 @@ fn is_omitted_confirmation(result: &SubmissionResult) -> bool {
 
 impl EndpointState {
     pub fn new(address: EndpointAddress) -> Self {
-        let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
         Self {
             connector: Connector::new(address),
             backend_search: BackendSearch::new(),
+            refused_read: locks::Mutex::default(),
             failed_at: locks::Mutex::default(),
+            drained_at: locks::Mutex::default(),
             watch_lock: Arc::default(),
             pauses: MethodPauses::default(),
-            read_permits,
             linking_lock: Mutex::default(),
         }
     }
@@ -82,10 +87,6 @@ impl Endpoint {
 
     pub fn get_name(&self) -> String {
         self.get_state().connector.get_name().to_owned()
-    }
-
-    pub fn is_paused(&self, method: &str) -> bool {
-        self.get_state().pauses.check_method(method).is_err()
     }
 
     pub fn report_fault(&self, fault: Fault) {
@@ -140,46 +141,6 @@ impl Endpoint {
         result.inspect_err(|_| self.report_fault(Fault::Unresponsive))
     }
 
-    /// Makes a call that changes nothing on the node.
-    pub async fn call_method<R: DeserializeOwned>(
-        &self,
-        purpose: Purpose,
-        method: &str,
-        parameters: impl Serialize + Send + Sync,
-    ) -> Result<R, ClientError> {
-        let (state, request_timeout) = (self.get_state(), self.context.config.request_timeout);
-        let permit = timeout(request_timeout, state.read_permits.acquire()).await;
-        let _permit = permit.map_err(|_| ClientError::QueueFull { endpoint: self.get_name() })?;
-        state.pauses.check_method(method)?;
-        let (mut connection, mut connection_count) = (self.get_connection(purpose).await?, 1);
-        loop {
-            let error = match self.call_on_connection(&connection, method, &parameters).await {
-                Ok(result) => return Ok(result),
-                Err(error) => error,
-            };
-            let (is_unanswered, rpc_error) =
-                (matches!(error, ClientError::NoResponse { .. }), error.get_rpc_error());
-            let can_repeat = if rpc_error.is_some_and(is_unhealthy_answer) {
-                self.search_backends().await || !state.connector.is_open(&connection)
-            } else {
-                // A call that has timed out has used up its time.
-                is_unanswered && error != connection.build_timeout_error()
-            };
-            if can_repeat && connection_count < MAX_READ_CONNECTION_COUNT {
-                connection = self.get_connection(purpose).await.map_err(|_| error)?;
-                connection_count += 1;
-                continue;
-            }
-            let is_overloaded = is_unanswered && state.connector.is_open(&connection);
-            if let Some(delay) =
-                rpc_error.and_then(|it| it.retry_after).or(is_overloaded.then_some(request_timeout))
-            {
-                state.pauses.pause_method(method, &error, delay);
-            }
-            return Err(error);
-        }
-    }
-
     async fn call_on_connection<R: DeserializeOwned>(
         &self,
         connection: &Arc<Connection>,
@@ -216,29 +177,6 @@ impl Endpoint {
         }
     }
 
-    /// Returns the verified header of the latest block of the node, at whatever height.
-    pub async fn fetch_tip(&self, known_heights: Vec<Height>) -> Result<Arc<VerifiedHeader>, ClientError> {
-        let (min_height, detail) = (Height(0), BlockDetail::Header);
-        let parameters = GetBlockParameters { height: None, detail, min_height, known_heights };
-        let connection = self.get_connection(Purpose::Interactive).await?;
-        let result = self.call_on_connection(&connection, methods::GET_BLOCK, parameters).await?;
-        let block = self
-            .verify_answer(|verifier| verifier.verify_block(None, min_height, detail, Clone::clone(&result)));
-        let header = block.await?.header;
-        let newest = self.context.chain.verifier.get_highest_header();
-        if self.context.is_outdated_time(header.header.time)
-            || newest.is_some_and(|newest| self.context.is_superseded(&header, &newest))
-        {
-            self.start_backend_search();
-        }
-        Ok(header)
-    }
-
-    pub async fn watch_certificates(&self) -> Result<bool, ClientError> {
-        let connection = self.get_connection(Purpose::Interactive).await?;
-        self.call_on_connection(&connection, methods::WATCH_CERTIFICATES, [(); 0]).await
-    }
-
     /// Leaves no new connection open, because most of the nodes that are asked become no standby.
     pub async fn fetch_region(&self) -> Result<String, ClientError> {
         let (connection, _subscription) = self.get_state().connector.borrow_connection(self).await?;
@@ -258,9 +196,11 @@ impl Endpoint {
         let handle_error = |error: &_| self.handle_call_error(error, connection, sent_at, byte_count);
         let mut answer = pin!(connection.call_without_timeout(methods::SEND_TRANSACTIONS, parameters));
         let request_timeout = self.context.config.request_timeout;
-        let mut results: Vec<SubmissionResult> = match timeout(request_timeout, &mut answer).await {
-            Ok(result) => result.inspect_err(handle_error)?,
-            Err(_) => {
+        let mut results: Vec<SubmissionResult> = match timeout_across_pause(request_timeout, &mut answer)
+            .await
+        {
+            Some(result) => result.inspect_err(handle_error)?,
+            None => {
                 let error = connection.build_timeout_error();
                 handle_error(&error);
                 timeout(request_timeout.saturating_mul(LINGER_FACTOR), answer).await.unwrap_or(Err(error))?

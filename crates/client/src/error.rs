@@ -23,7 +23,7 @@ pub enum ClientError {
     #[error("{endpoint} refused the connection with HTTP status 429: {error}")]
     ConnectionRefused { endpoint: String, error: RpcError },
     /// The request was not sent.
-    #[error("too many submissions are waiting to be sent to {endpoint}")]
+    #[error("too many requests are waiting to be sent to {endpoint}")]
     QueueFull { endpoint: String },
     /// The node may have received the request.
     #[error("no valid response from {endpoint}: {}", reason.escape_debug())]

@@ -1,5 +1,5 @@
 //! Decides whether transactions were included that no further block can include: their windows have ended, or their
-//! sessions have passed them. One task per route scans the blocks for all of them together, so the reads do not grow
+//! sessions have passed them. One task per set of endpoints scans the blocks for all of them together, so the reads do not grow
 //! with their number.
 
 use std::collections::BTreeMap;
@@ -98,7 +98,7 @@ impl Client {
     }
 
     fn queue_request(&self, request: Request) {
-        let mut queue = self.route.expiry_queue.0.lock();
+        let mut queue = self.route.shared.expiry_queue.0.lock();
         queue.take_if(|sender| sender.is_closed());
         let start_task = || {
             let (sender, receiver) = mpsc::unbounded_channel();
@@ -113,7 +113,7 @@ impl Client {
         let mut turn_duration = self.context.config.request_timeout.saturating_mul(TURN_TIMEOUT_FACTOR);
         loop {
             let deadline = {
-                let mut queue = self.route.expiry_queue.0.lock();
+                let mut queue = self.route.shared.expiry_queue.0.lock();
                 requests.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
                 let Some(deadline) = requests.iter().map(|request| request.deadline).max() else {
                     return *queue = None;

@@ -1,4 +1,7 @@
 //! Takes one read from endpoint to endpoint.
+//!
+//! A further call starts when one fails or is late, or when the route leaves a node that has stopped answering. It needs a token of the client's
+//! [`RetryBudget`](crate::retry_budget::RetryBudget), and starts only before the deadline of the read.
 
 use std::sync::Arc;
 
@@ -7,23 +10,43 @@ use futures_util::{FutureExt, StreamExt};
 use jonquil_api::{ErrorKind, methods};
 use jonquil_types::{CertificateError, Height};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::connection::Purpose;
-use crate::routing::EndpointIndex;
+use crate::endpoint::ReadResult;
+use crate::retry_budget::ReadAccount;
+use crate::routing::{EndpointIndex, Fault};
 use crate::{Client, ClientError, VerificationError};
+
+/// The deadline of a read, in timeouts of one call.
+const DEADLINE_FACTOR: u32 = 8;
+
+/// What the calls of one read share.
+struct Read<'a, B, V> {
+    method: &'static str,
+    /// Both take the minimum height of the call.
+    build_parameters: B,
+    verify: V,
+    /// Whether `build_parameters` passes that height on, and the call is repeated on a new connection.
+    has_min_height: bool,
+    account: ReadAccount<'a>,
+}
 
 /// The endpoints that one read has been sent to.
 struct ReadAttempts<'a> {
     client: &'a Client,
+    account: &'a ReadAccount<'a>,
     started_at: Instant,
+    /// The deadline counts from here: the start, or the last answer that a node lacks the history.
+    progressed_at: Instant,
     tried: Vec<EndpointIndex>,
     /// Refusals and valid answers, which further nodes would probably repeat.
     answer_count: usize,
     /// Nodes that were behind, silent or faulty.
     fault_count: usize,
     error: Option<ClientError>,
+    /// The calls that a repetition may remedy.
+    failed_calls: Vec<FailedCall>,
 }
 
 /// A call that has got no response, or a false one.
@@ -44,12 +67,18 @@ fn is_false_answer(error: &VerificationError) -> bool {
 }
 
 impl ReadAttempts<'_> {
+    fn can_call(&self) -> bool {
+        let call_timeout = self.client.purpose.get_call_timeout(self.client.context.config.request_timeout);
+        self.progressed_at.elapsed() <= call_timeout.saturating_mul(DEADLINE_FACTOR)
+            && self.account.can_call()
+    }
+
     /// Faulty nodes end a read only after `request_timeout`, by when the router has probed all endpoints, and only if
     /// no other is known to have the required height.
     fn select_endpoint(&mut self) -> Option<EndpointIndex> {
         let (client, config) = (self.client, &self.client.context.config);
         let max_count = client.max_read_attempt_count.max(1);
-        if self.answer_count >= max_count {
+        if self.answer_count >= max_count || !self.can_call() {
             return None;
         }
         let is_late = self.answer_count + self.fault_count >= max_count
@@ -73,10 +102,18 @@ impl ReadAttempts<'_> {
             .inspect(|index| self.tried.push(*index))
     }
 
-    fn record_error(&mut self, error: ClientError) {
+    fn record_error(&mut self, index: EndpointIndex, closed_count: u64, error: ClientError) {
+        let is_answer_false =
+            matches!(&error, ClientError::Verification { error, .. } if is_false_answer(error));
+        if is_answer_false || matches!(error, ClientError::NoResponse { .. }) {
+            self.failed_calls.push(FailedCall { index, is_answer_false, closed_count });
+        }
         match error.get_rpc_error().map(|error| error.kind) {
             // The only node with an old block may be anywhere in the list.
-            Some(ErrorKind::HistoryPruned) => {}
+            Some(ErrorKind::HistoryPruned) => {
+                self.account.record_absence();
+                self.progressed_at = Instant::now();
+            }
             _ if error.is_connection_failure() => {}
             None if matches!(error, ClientError::QueueFull { .. }) => self.answer_count += 1,
             None | Some(ErrorKind::NodeBehind | ErrorKind::ChainStalled | ErrorKind::InternalError) => {
@@ -91,53 +128,68 @@ impl ReadAttempts<'_> {
 impl Client {
     /// Asks one node after another until `verify` accepts an answer. `Ok(None)` from `verify` means that the answer is
     /// valid, but that another node may have a better one. A failover starts the next call without ending the last.
-    pub(crate) async fn try_endpoints<R: Clone + DeserializeOwned, T>(
+    pub(crate) async fn try_endpoints<R: ReadResult, T>(
         &self,
-        method: &str,
+        method: &'static str,
         parameters: impl Serialize + Send + Sync,
         verify: impl Fn(R) -> Result<Option<T>, VerificationError>,
     ) -> Result<T, ClientError> {
-        self.ask_each_endpoint(method, &|_| &parameters, &|_, result| verify(result), &mut Vec::new()).await
+        let (build_parameters, verify) = (|_| &parameters, |_, result| verify(result));
+        let account = self.context.retry_budget.start_read();
+        self.run_read(&Read { method, build_parameters, verify, has_min_height: false, account }).await
     }
 
     /// [`Self::try_endpoints`] for a read with a minimum height, which `build_parameters` takes. Each call requires
     /// what the client has verified by its start, which after a failover may be more than at the start of the read.
     /// Before it fails, it repeats each call without a valid response once, if that endpoint is responsive.
-    pub(crate) async fn try_current_endpoints<P: Serialize + Send + Sync, R: Clone + DeserializeOwned, T>(
+    pub(crate) async fn try_current_endpoints<P: Serialize + Send + Sync, R: ReadResult, T>(
         &self,
-        method: &str,
+        method: &'static str,
         build_parameters: impl Fn(Height) -> P,
         verify: impl Fn(Height, R) -> Result<Option<T>, VerificationError>,
     ) -> Result<T, ClientError> {
-        let mut failed_calls = Vec::new();
-        let error = match self.ask_each_endpoint(method, &build_parameters, &verify, &mut failed_calls).await
-        {
-            Err(error) if !error.is_fork() => error,
-            result => return result,
+        let account = self.context.retry_budget.start_read();
+        self.run_read(&Read { method, build_parameters, verify, has_min_height: true, account }).await
+    }
+
+    async fn run_read<P: Serialize + Send + Sync, R: ReadResult, T>(
+        &self,
+        read: &Read<'_, impl Fn(Height) -> P, impl Fn(Height, R) -> Result<Option<T>, VerificationError>>,
+    ) -> Result<T, ClientError> {
+        let mut attempts = ReadAttempts {
+            client: self,
+            account: &read.account,
+            started_at: Instant::now(),
+            progressed_at: Instant::now(),
+            tried: Vec::new(),
+            answer_count: 0,
+            fault_count: 0,
+            error: None,
+            failed_calls: Vec::new(),
         };
-        let repeat_call = |call| self.repeat_call(call, method, &build_parameters, &verify);
-        let mut calls = FuturesUnordered::from_iter(failed_calls.into_iter().map(repeat_call));
-        while let Some(result) = calls.next().await {
-            match result {
-                Ok(Some(value)) => return Ok(value),
-                Err(fork) if fork.is_fork() => return Err(fork),
-                _ => {}
+        let mut value = self.ask_each_endpoint(read, &mut attempts).await?;
+        if value.is_none() && read.has_min_height && attempts.can_call() {
+            let repeat_call = |call| self.repeat_call(read, call);
+            let mut calls = FuturesUnordered::from_iter(attempts.failed_calls.drain(..).map(repeat_call));
+            while value.is_none()
+                && let Some(result) = calls.next().await
+            {
+                value = result.or_else(|error| if error.is_fork() { Err(error) } else { Ok(None) })?;
             }
         }
-        Err(error)
+        value
+            .inspect(|_| read.account.record_success())
+            .ok_or(attempts.error.unwrap_or(ClientError::NoEndpoints))
     }
 
     /// A new connection can reach another backend of a load balancer. A receipt can have megabytes, which a slow link
-    /// does not carry within `request_timeout`, so a lookup is repeated as a bulk call.
-    async fn repeat_call<P: Serialize + Send + Sync, R: Clone + DeserializeOwned, T>(
+    /// does not carry in the time of an interactive call, so a lookup is repeated as a bulk call.
+    async fn repeat_call<P: Serialize + Send + Sync, R: ReadResult, T>(
         &self,
+        read: &Read<'_, impl Fn(Height) -> P, impl Fn(Height, R) -> Result<Option<T>, VerificationError>>,
         FailedCall { index, is_answer_false, closed_count }: FailedCall,
-        method: &str,
-        build_parameters: &impl Fn(Height) -> P,
-        verify: &impl Fn(Height, R) -> Result<Option<T>, VerificationError>,
     ) -> Result<Option<T>, ClientError> {
         let endpoint = self.context.get_endpoint(index);
-        let request_timeout = self.context.config.request_timeout;
         let connector = &endpoint.get_state().connector;
         if is_answer_false
             && connector.get_closed_count() == closed_count
@@ -145,94 +197,97 @@ impl Client {
         {
             endpoint.close_connection(&Arc::downgrade(&connection));
         }
-        let is_lookup = method == methods::GET_TRANSACTION && !is_answer_false;
-        match (endpoint.is_paused(method), is_lookup) {
-            // The node is still sending, so it is overloaded, or the link is slow.
-            (true, false) => return Ok(None),
-            (true, true) => sleep(request_timeout).await,
+        let is_lookup = read.method == methods::GET_TRANSACTION && !is_answer_false;
+        if connector.get_closed_count() != closed_count {
             // A silent node must not cost a second timeout.
-            (false, _) => {
-                endpoint.get_connection(Purpose::Interactive).await?;
-                let Ok(tip) = timeout(request_timeout / 2, endpoint.fetch_tip(Vec::new())).await else {
-                    return Ok(None);
-                };
-                tip?;
-            }
+            endpoint.get_connection(Purpose::Interactive).await?;
+            let Ok(tip) = timeout(self.context.config.request_timeout / 2, endpoint.fetch_tip()).await else {
+                return Ok(None);
+            };
+            tip?;
+        } else if !is_lookup {
+            // The node is still sending, so it is overloaded, or the link is slow.
+            return Ok(None);
         }
-        let client = self.with_purpose(if is_lookup { Purpose::Bulk } else { self.purpose });
-        client.ask_endpoint(index, method, build_parameters, verify).await
+        self.with_purpose(if is_lookup { Purpose::Bulk } else { self.purpose })
+            .ask_endpoint(read, index)
+            .await
     }
 
-    /// Adds the calls that a repetition may remedy to `failed_calls`.
-    async fn ask_each_endpoint<P: Serialize + Send + Sync, R: Clone + DeserializeOwned, T>(
+    /// Fails only for a fork. `attempts` has the other errors.
+    async fn ask_each_endpoint<P: Serialize + Send + Sync, R: ReadResult, T>(
         &self,
-        method: &str,
-        build_parameters: &impl Fn(Height) -> P,
-        verify: &impl Fn(Height, R) -> Result<Option<T>, VerificationError>,
-        failed_calls: &mut Vec<FailedCall>,
-    ) -> Result<T, ClientError> {
+        read: &Read<'_, impl Fn(Height) -> P, impl Fn(Height, R) -> Result<Option<T>, VerificationError>>,
+        attempts: &mut ReadAttempts<'_>,
+    ) -> Result<Option<T>, ClientError> {
         let (_guard, mut activations) =
             (self.context.start_wait(self.route.id), self.route.watch_activations());
-        let mut attempts = ReadAttempts {
-            client: self,
-            started_at: Instant::now(),
-            tried: Vec::new(),
-            answer_count: 0,
-            fault_count: 0,
-            error: None,
-        };
         let start_call = |index: EndpointIndex| {
             let closed_count = self.context.endpoints[index].connector.get_closed_count();
-            let call = self.ask_endpoint(index, method, build_parameters, verify);
-            call.map(move |result| ((index, closed_count), result))
+            self.ask_endpoint(read, index).map(move |result| (index, closed_count, result))
         };
-        let mut calls = FuturesUnordered::new();
+        let (mut calls, mut needs_call) = (FuturesUnordered::new(), true);
         loop {
             let is_active_tried = attempts.tried.contains(&activations.borrow_and_update());
-            if calls.is_empty() || !is_active_tried {
+            let is_draining = |index: &EndpointIndex| self.context.get_endpoint(*index).is_draining();
+            if std::mem::take(&mut needs_call)
+                || !is_active_tried && !attempts.tried.last().is_some_and(is_draining)
+            {
                 calls.extend(attempts.select_endpoint().map(start_call));
             }
             tokio::select! {
                 biased;
-                result = calls.next() => match result {
-                    None => return Err(attempts.error.unwrap_or(ClientError::NoEndpoints)),
-                    Some((_, Ok(Some(value)))) => return Ok(value),
-                    Some((_, Ok(None))) => attempts.answer_count += 1,
-                    Some((_, Err(error))) if error.is_fork() => return Err(error),
-                    Some(((index, closed_count), Err(error))) => {
-                        let is_answer_false = matches!(&error, ClientError::Verification { error, .. } if is_false_answer(error));
-                        if is_answer_false || matches!(error, ClientError::NoResponse { .. }) {
-                            failed_calls.push(FailedCall { index, is_answer_false, closed_count });
+                result = calls.next() => {
+                    match result {
+                        None => return Ok(None),
+                        Some((.., Ok(Some(value)))) => return Ok(Some(value)),
+                        Some((.., Ok(None))) => {
+                            read.account.record_absence();
+                            attempts.answer_count += 1;
                         }
-                        attempts.record_error(error);
+                        Some((.., Err(error))) if error.is_fork() => return Err(error),
+                        Some((index, closed_count, Err(error))) => attempts.record_error(index, closed_count, error),
                     }
-                },
+                    needs_call = true;
+                }
+                () = read.account.late_signal.notified() => needs_call = true,
                 _ = activations.changed() => {}
             }
         }
     }
 
-    async fn ask_endpoint<P: Serialize + Send + Sync, R: Clone + DeserializeOwned, T>(
+    async fn ask_endpoint<P: Serialize + Send + Sync, R: ReadResult, T>(
         &self,
+        read: &Read<'_, impl Fn(Height) -> P, impl Fn(Height, R) -> Result<T, VerificationError>>,
         index: EndpointIndex,
-        method: &str,
-        build_parameters: &impl Fn(Height) -> P,
-        verify: &impl Fn(Height, R) -> Result<T, VerificationError>,
     ) -> Result<T, ClientError> {
         let endpoint = self.context.get_endpoint(index);
         let ask = async || {
             let min_height = self.get_min_height();
-            let result = endpoint.call_method(self.purpose, method, build_parameters(min_height)).await?;
-            Ok::<(_, R), ClientError>((min_height, result))
+            let parameters = (read.build_parameters)(min_height);
+            let result = endpoint.call_for_read(&read.account, self.purpose, read.method, parameters).await;
+            // A node is not at fault for lacking a height that may not exist.
+            if let Err(ClientError::Rpc { error, .. }) = &result
+                && error.kind == ErrorKind::NodeBehind
+                && read.has_min_height
+                && min_height <= self.get_verifier().get_highest_height()
+            {
+                endpoint.report_fault(Fault::Stalled);
+            }
+            Ok::<(_, R), ClientError>((min_height, result?))
         };
         let epoch = self.get_verifier().get_epoch();
         let (min_height, result) = ask().await?;
-        match verify(min_height, result) {
-            Ok(value) => return Ok(value),
+        match (read.verify)(min_height, result) {
+            Ok(value) => {
+                endpoint.report_answer(self.purpose);
+                return Ok(value);
+            }
             Err(error) => endpoint.follow_changes(epoch, Instant::now(), error).await?,
         }
         // Only this rare path copies the answer, each of whose blocks may need links.
+        read.account.record_absence();
         let (min_height, result) = ask().await?;
-        endpoint.verify_answer(|_| verify(min_height, result.clone())).await
+        endpoint.verify_answer(|_| (read.verify)(min_height, result.clone())).await
     }
 }

@@ -53,7 +53,7 @@ pub struct HistoryPage<E = AccountEntry> {
 pub(crate) trait ListEntry: Sized + Send {
     const LIST: AccountList;
     const METHOD: &str;
-    type Batch: DeserializeOwned + Clone + Send;
+    type Batch: DeserializeOwned + Clone + Send + 'static;
 
     /// Returns the entries in block order.
     fn verify_batch(

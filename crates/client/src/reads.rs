@@ -26,7 +26,7 @@ impl Client {
     /// `build_parameters` takes `minHeight` and `knownHeights`.
     pub(crate) async fn read_state<Q: Query, P: Serialize + Send + Sync>(
         &self,
-        method: &str,
+        method: &'static str,
         query: Q,
         build_parameters: impl Fn(Height, Vec<Height>) -> P,
     ) -> Result<Verified<Q::Answer>, ClientError> {
@@ -45,7 +45,7 @@ impl Client {
 
     async fn read_account_state<Q: Query>(
         &self,
-        method: &str,
+        method: &'static str,
         address: Address,
         query: Q,
     ) -> Result<Verified<Q::Answer>, ClientError> {

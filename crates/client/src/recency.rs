@@ -32,7 +32,7 @@ pub(crate) struct Tip {
 /// What a poll has found so far. Its sender is dropped when every endpoint has answered or failed.
 type TipPoll = watch::Receiver<Result<Option<Tip>, ClientError>>;
 
-/// At most two polls of one list of endpoints, with their start times, oldest first.
+/// At most two polls of one set of endpoints, with their start times, oldest first.
 #[derive(Default)]
 pub(crate) struct TipPolls(Mutex<VecDeque<(Instant, TipPoll)>>);
 
@@ -168,7 +168,7 @@ impl Client {
             loop {
                 sleep(TIP_REFRESH_INTERVAL).await;
                 let Some(Tip { endpoint_index, .. }) = poll.borrow().clone()? else { continue };
-                match self.context.get_endpoint(endpoint_index).fetch_tip(Vec::new()).await {
+                match self.context.get_endpoint(endpoint_index).fetch_tip().await {
                     Ok(header) if is_sufficient(&header) => {
                         return Ok(Some(Tip { endpoint_index, header }));
                     }
@@ -198,7 +198,7 @@ impl Client {
         if self.route.order.len() == 1 || !self.is_outdated(header) {
             return None;
         }
-        let (mut polls, max_age) = (self.route.tip_polls.0.lock(), self.context.get_max_block_age());
+        let (mut polls, max_age) = (self.route.shared.tip_polls.0.lock(), self.context.get_max_block_age());
         let has_seen_progress = |(started_at, poll): &(Instant, TipPoll)| {
             let start_time = Timestamp::read_system_clock() - started_at.elapsed();
             started_at.elapsed() >= RECENT_POLL_LIFETIME
@@ -221,7 +221,7 @@ impl Client {
         let fetch_tip = |endpoint_index: usize| {
             let endpoint = self.context.get_endpoint(endpoint_index);
             async move {
-                let header = endpoint.fetch_tip(Vec::new()).await?;
+                let header = endpoint.fetch_tip().await?;
                 endpoint.report_height(header.get_height());
                 Ok::<_, ClientError>(Tip { endpoint_index, header })
             }

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use jonquil_api::DetachedHeader;
+use jonquil_exchange::MarketId;
+use jonquil_types::Height;
 use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -15,11 +17,23 @@ pub struct InputBuffer {
     charge: Charge,
 }
 
+/// All that a result of `getOrderBook` depends on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct BookKey {
+    pub height: Height,
+    pub market: MarketId,
+    pub depth: u32,
+    pub proof_only: bool,
+    pub has_header: bool,
+}
+
 /// A response or a notification. It refers to encoded values, so that connections share them.
 pub struct Message {
     parts: SmallVec<[Json; 3]>,
     /// The client must have these before it gets the message.
     headers: SmallVec<[DetachedHeader; 1]>,
+    /// Set only in the response to a single call, whose parts are a prefix, the result and a closing brace.
+    pub book_key: Option<BookKey>,
     charge: Charge,
     /// The room that its request takes in the input window of a WebSocket.
     pub window_permit: Option<OwnedSemaphorePermit>,
@@ -46,7 +60,7 @@ impl InputBuffer {
 impl Message {
     pub fn new(mut charge: Charge) -> Self {
         charge.add_bytes(2 * size_of::<Self>());
-        Self { parts: SmallVec::new(), headers: SmallVec::new(), charge, window_permit: None }
+        Self { parts: SmallVec::new(), headers: SmallVec::new(), book_key: None, charge, window_permit: None }
     }
 
     pub fn push_bytes(&mut self, bytes: impl Into<Bytes>) {
@@ -69,6 +83,16 @@ impl Message {
 
     pub fn pop_header(&mut self) -> Option<DetachedHeader> {
         self.headers.pop()
+    }
+
+    /// For a response with a `book_key`. The charge stays that of the original.
+    pub fn replace_result(&mut self, text: String) {
+        self.parts[1] = Json::Buffered { bytes: text.into(), is_exempt: false };
+    }
+
+    pub fn replace_end(&mut self, text: String) {
+        self.parts.pop();
+        self.push_bytes(text);
     }
 
     pub fn get_parts(&self) -> &[Json] {

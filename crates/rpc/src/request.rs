@@ -19,7 +19,7 @@ use crate::call_group::{add_response_bytes, check_response_size, run_in_group};
 use crate::connection::Connection;
 use crate::limits::MAX_BATCH_CALLS;
 use crate::memory::{Charge, Json};
-use crate::message::Message;
+use crate::message::{BookKey, Message};
 use crate::outbox::Priority;
 use crate::overload::TimeSlice;
 use crate::routes::{Route, find_route};
@@ -93,12 +93,13 @@ pub type StreamTask = BoxFuture<'static, ()>;
 pub struct CallResult {
     pub json: Json,
     pub header: Option<DetachedHeader>,
+    pub book_key: Option<BookKey>,
     pub stream: Option<StreamTask>,
 }
 
 impl CallResult {
     pub fn from_json(json: Json) -> Self {
-        Self { json, header: None, stream: None }
+        Self { json, header: None, book_key: None, stream: None }
     }
 
     pub fn from_provable(
@@ -106,7 +107,7 @@ impl CallResult {
         connection: &Connection,
     ) -> Result<Self, RpcError> {
         let header = connection.detach_header(&mut value);
-        Ok(Self { json: connection.encode_json(&value)?, header, stream: None })
+        Ok(Self { header, ..Self::from_json(connection.encode_json(&value)?) })
     }
 }
 
@@ -290,10 +291,11 @@ impl Answer {
             if self.result.is_ok() { "result" } else { "error" },
         );
         response.push_bytes([separator, r#"{"jsonrpc":"2.0","id":"#, id, ",\"", member, "\":"].concat());
-        let CallResult { json, header, stream } =
+        let CallResult { json, header, book_key, stream } =
             self.result.map_err(|error| response.push_bytes(error.encode_object())).ok()?;
         response.push_json(json);
         response.push_header(header);
+        response.book_key = book_key.filter(|_| separator.is_empty());
         stream
     }
 }

@@ -7,8 +7,8 @@ use futures_util::FutureExt;
 use futures_util::future::{Abortable, BoxFuture};
 use jonquil_api::methods::{self, SubscriptionMethods};
 use jonquil_api::{
-    BlockDetail, ErrorKind, GetBlockParameters, GetTransactionParameters, Provable, RpcError,
-    WatchCertificatesParameters,
+    BlockDetail, ErrorKind, GetBlockParameters, GetOrderBookParameters, GetTransactionParameters,
+    MAX_SLOT_BYTES, Provable, RpcError, WatchCertificatesParameters,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::connection::{Connection, Subscription};
 use crate::limits::MAX_CONNECTION_SUBSCRIPTIONS;
 use crate::memory::Json;
+use crate::message::BookKey;
 use crate::outbox::Priority;
 use crate::request::{CallError, CallResult, TOO_MANY_SUBSCRIPTIONS};
 use crate::service::Service;
@@ -152,12 +153,27 @@ impl RouteTable {
             let stream =
                 Abortable::new(stream.send_notifications(subscription), registration).map(drop).boxed();
             Ok::<_, CallError>(CallResult {
-                json: connection.encode_json(&subscription.id)?,
-                header: None,
                 stream: Some(stream),
+                ..CallResult::from_json(connection.encode_json(&subscription.id)?)
             })
         });
     }
+}
+
+async fn get_order_book(
+    service: Arc<Service>,
+    parameters: GetOrderBookParameters,
+    connection: Arc<Connection>,
+) -> Result<CallResult, RpcError> {
+    let GetOrderBookParameters { market, depth, proof_only, .. } = parameters;
+    let book = service.state.get_order_book(parameters).await?;
+    let (height, has_header) = (book.height, book.certified_header.is_some());
+    let mut result = CallResult::from_provable(book, &connection)?;
+    if connection.get_options().sends_books_once && result.json.get_size() <= MAX_SLOT_BYTES {
+        let has_header = has_header && result.header.is_none();
+        result.book_key = Some(BookKey { height, market, depth, proof_only, has_header });
+    }
+    Ok(result)
 }
 
 pub fn find_route(name: &str) -> Option<&'static Route> {
@@ -206,7 +222,7 @@ fn build_table() -> RouteTable {
     table.add_state_read(GET_ACCOUNT, async |service, query| service.state.get_account(query).await);
     table.add_method(GET_ACCOUNT_HISTORY, history::get_history::<jonquil_api::AccountBatch>);
     table.add_method(GET_ORDER_HISTORY, history::get_history::<jonquil_api::EventBatch>);
-    table.add_state_read(GET_ORDER_BOOK, async |service, query| service.state.get_order_book(query).await);
+    table.add_method(GET_ORDER_BOOK, get_order_book);
     table.add_state_read(GET_ORDER, async |service, query| service.state.get_order(query).await);
     table.add_state_read(GET_ALLOWANCE, async |service, query| service.state.get_allowance(query).await);
     table.add_state_read(GET_OPEN_ORDERS, async |service, query| service.state.get_open_orders(query).await);

@@ -79,12 +79,14 @@ impl Service {
         self.backend.get_validator_history().get_latest().get_block_interval(self.genesis_interval)
     }
 
-    /// Ends the subscriptions of a validator that leaves the set, which would otherwise stay silent. Never returns.
+    /// Ends the subscriptions of a validator that leaves the set, which would otherwise stay silent, and the waits for
+    /// a node that falls behind. Never returns.
     pub async fn watch_membership(self: Arc<Self>) {
         loop {
             if self.tip.detect_removal() {
                 self.submissions.end_all_confirmations();
             }
+            self.tip.update_lag();
             tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
         }
     }

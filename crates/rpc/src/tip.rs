@@ -16,6 +16,9 @@ use crate::shares::SharedLimit;
 /// A loaded node is `Syncing` for moments, and keeps serving reads meanwhile.
 const MAX_SYNCING_BLOCK_AGE: Duration = Duration::from_secs(5);
 
+/// With an older block it counts as behind: no call waits for it, because another node answers sooner.
+const MAX_WAITING_BLOCK_AGE: Duration = Duration::from_secs(1);
+
 pub struct ChainTip {
     backend: Arc<dyn Backend>,
     has_validator_key: bool,
@@ -28,6 +31,7 @@ pub struct ChainTip {
     height_waiters: SharedLimit,
     /// Whether this validator has left the set, and so gets no further blocks.
     is_removed: watch::Sender<bool>,
+    is_behind: watch::Sender<bool>,
 }
 
 /// The block of the committed state. Both members are 0 if that has no certified header.
@@ -60,6 +64,7 @@ impl ChainTip {
             change_height: 0.into(),
             height_waiters: SharedLimit::new(MAX_HEIGHT_WAITERS),
             is_removed: watch::Sender::new(false),
+            is_behind: watch::Sender::new(false),
         }
     }
 
@@ -115,12 +120,34 @@ impl ChainTip {
         build_nonmember_error()
     }
 
+    /// Returns the age of the newest block if the node has proof of later ones, or else zero.
+    fn get_syncing_age(&self) -> Duration {
+        match self.backend.get_phase() {
+            NodePhase::Syncing => self.backend.read_clock() - self.read_state_tip().time,
+            _ => Duration::ZERO,
+        }
+    }
+
+    pub fn update_lag(&self) {
+        let is_behind = self.get_syncing_age() > MAX_WAITING_BLOCK_AGE;
+        self.is_behind.send_if_modified(|it| std::mem::replace(it, is_behind) != is_behind);
+    }
+
+    /// Returns once the node has fallen behind since this call.
+    pub async fn wait_for_lag(&self) {
+        let mut receiver = self.is_behind.subscribe();
+        while receiver.changed().await.is_ok() && !*receiver.borrow_and_update() {}
+    }
+
     /// Waits briefly until the node may answer for `min_height`, and returns the height of its state. No
     /// earlier answer of this node has shown a higher one.
     pub async fn wait_for_height(&self, min_height: Height) -> Result<Height, RpcError> {
         if self.backend.get_phase() == NodePhase::Recovering {
             let error = ErrorKind::NodeBehind.with_message("this node is recovering after a start");
             return Err(if self.is_nonmember() { build_nonmember_error() } else { error });
+        }
+        if self.get_syncing_age() > MAX_WAITING_BLOCK_AGE {
+            self.check_height(min_height)?;
         }
         let min_height = min_height.max(Height(self.confirmed_height.load(Ordering::Acquire).max(1)));
         // An active node is about to apply the block of each change proof.
@@ -180,11 +207,7 @@ impl ChainTip {
         if self.get_dispatched_height() < self.get_change_height() {
             self.check_height(self.get_change_height())?;
         }
-        let mut age = Duration::ZERO;
-        if self.backend.get_phase() == NodePhase::Syncing {
-            let now = self.backend.read_clock();
-            self.backend.visit_state(&mut |_, certified| age = now - certified.header.time);
-        }
+        let age = self.get_syncing_age();
         if age <= MAX_SYNCING_BLOCK_AGE {
             return Ok(());
         }

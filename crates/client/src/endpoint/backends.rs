@@ -1,8 +1,8 @@
 //! Replaces the connections of an endpoint whose node is stalled or behind, because the endpoint may be a load
 //! balancer with a better backend.
 //!
-//! A *search* opens trial connections, and keeps one only if it reaches a backend that proves a later block, or another
-//! process whose phase is better. In a stall of the whole chain no connection is therefore replaced, and the searches
+//! A *search* opens trial connections, and keeps one only if it reaches a backend that proves a later block, another
+//! process whose phase is better, or one that answers a read which the present backend withholds. In a stall of the whole chain no connection is therefore replaced, and the searches
 //! back off. A phase is a claim, but it only selects a connection, whose answers are verified like any others.
 
 use std::sync::Arc;
@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use jonquil_api::{BlockDetail, ErrorKind, GetBlockParameters, NodeStatus, RpcError, methods};
+use jonquil_api::{BlockDetail, ErrorKind, NodeStatus, RpcError, methods};
 use jonquil_types::{Backoff, Height, NodePhase, Timestamp, Transaction};
+use serde::de::IgnoredAny;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -40,6 +41,13 @@ struct SearchSchedule {
     closed_count: u64,
     /// When a search last ended with a connection to an active or better node.
     succeeded_at: Option<Instant>,
+}
+
+/// A read that a node has refused as behind.
+pub(super) struct RefusedRead {
+    pub purpose: Purpose,
+    pub method: &'static str,
+    pub parameters: serde_json::Value,
 }
 
 /// In ascending order of success.
@@ -175,10 +183,9 @@ impl Endpoint {
     /// Fetches change proofs only on `connection`, because a call of the endpoint could wait for the end of this search.
     async fn fetch_backend_status(&self, connection: &Connection) -> Result<BackendStatus, ClientError> {
         let (min_height, detail) = (Height(0), BlockDetail::Header);
-        let parameters = GetBlockParameters { height: None, detail, min_height, known_heights: Vec::new() };
         let (claims, block) = tokio::join!(
             connection.call_method(methods::GET_STATUS, [(); 0]),
-            connection.call_method(methods::GET_BLOCK, parameters)
+            self.fetch_backend_block(connection)
         );
         let verify_block = |block| self.context.chain.verifier.verify_block(None, min_height, detail, block);
         let block = block.ok();
@@ -191,6 +198,26 @@ impl Endpoint {
         Ok(BackendStatus { claims: claims?, verified_height })
     }
 
+    /// Whether `current` proves the height that the last refused read requires, and only `candidate` answers that read.
+    async fn is_read_withheld(
+        &self,
+        purpose: Purpose,
+        current: &Connection,
+        status: &BackendStatus,
+        candidate: &Connection,
+    ) -> bool {
+        let Some(read) = self.get_state().refused_read.lock().take_if(|it| it.purpose == purpose) else {
+            return false;
+        };
+        let is_answered = async |connection: &Connection| {
+            connection.call_method::<IgnoredAny>(read.method, &read.parameters).await.is_ok()
+        };
+        let min_height = Height(read.parameters["minHeight"].as_u64().unwrap_or_default());
+        status.verified_height >= Some(min_height)
+            && is_answered(candidate).await
+            && !is_answered(current).await
+    }
+
     async fn replace_connection(&self, purpose: Purpose) -> Result<SearchResult, ClientError> {
         let connector = &self.get_state().connector;
         let Some(current) = connector.get_open_connection(purpose) else { return Ok(SearchResult::Failed) };
@@ -200,7 +227,9 @@ impl Endpoint {
             let (candidate, confirmations) = connector.open_connection(purpose, self).await?;
             let candidate_status = self.fetch_backend_status(&candidate).await?;
             let current_status = self.fetch_backend_status(&current).await?;
-            if is_better(&candidate_status, &current_status, self.context.get_block_interval()) {
+            if is_better(&candidate_status, &current_status, self.context.get_block_interval())
+                || self.is_read_withheld(purpose, &current, &current_status, &candidate).await
+            {
                 tracing::info!(endpoint = self.get_name(), "changing to a better backend");
                 self.swap_connection(&current, candidate, confirmations);
                 return Ok(SearchResult::Replaced);

@@ -134,6 +134,7 @@ pub(super) struct Health {
     pub round_trip: Option<Duration>,
     /// Whether it has recently lacked capacity.
     pub is_saturated: bool,
+    pub draining_until: MonotonicTime,
     penalty: Penalty,
     drop_penalty: Penalty,
     lag_penalty: Penalty,
@@ -154,6 +155,7 @@ impl Health {
             lag: LagMeter::default(),
             round_trip: None,
             is_saturated: false,
+            draining_until: MonotonicTime(0),
             penalty: Penalty::new(SUSPENSION),
             drop_penalty: Penalty::new(DROP_SUSPENSION),
             lag_penalty: Penalty::new(LAG_SUSPENSION),

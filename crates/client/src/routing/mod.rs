@@ -33,6 +33,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// overload would leave transactions in doubt until their windows end.
 pub const LINGER_FACTOR: u32 = 4;
 
+/// An endpoint counts as draining for this long after [`Event::Draining`].
+pub const DRAINING_DURATION: Duration = Duration::from_millis(100);
+
 /// A position in the list of endpoints that the router was created with.
 pub type EndpointIndex = usize;
 
@@ -83,6 +86,8 @@ pub enum Event<C = Confirmation> {
         endpoint: EndpointIndex,
         confirmations: Vec<(TransactionId, C)>,
     },
+    /// The endpoint has validly answered a read behind many others. The client's own backlog then explains a late probe.
+    Draining(EndpointIndex),
     /// The endpoint has granted the latest `Action::Watch`.
     Watched(EndpointIndex),
     /// The endpoint now reaches a better node. `Fault::Disconnected` follows.
@@ -268,6 +273,7 @@ impl<C> Router<C> {
             Event::Replied { call, replies } => self.handle_replies(call, replies, time),
             Event::Certified { endpoint, height } => self.routes.record_height(endpoint, height, time),
             Event::BackendReplaced(endpoint) => self.streams.allow_resends(endpoint),
+            Event::Draining(endpoint) => self.routes.record_draining(endpoint, time),
             Event::Watched(endpoint) => self.routes.record_watch(endpoint, time),
             Event::Confirmed { endpoint, confirmations } => {
                 self.checks.record_confirmations(endpoint, confirmations.len());

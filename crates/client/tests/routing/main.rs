@@ -478,3 +478,14 @@ fn transaction_at_a_stalled_node_reaches_a_recovered_one_during_its_suspension()
     network.behaviors[1] = Behavior::Stalled;
     assert!(finish_run(&mut network, start_time).max_latency <= 5000);
 }
+
+#[test]
+fn own_backlog_of_reads_moves_no_route_to_another_region() {
+    for (draining_endpoint, activation_count) in [(Some(0), 0), (None, 1)] {
+        let mut network = Network::from_orders(&[vec![0, 1, 2]], 135);
+        network.run_load(3000, 1);
+        (network.behaviors[0], network.draining_endpoint) = (Behavior::Slow(700), draining_endpoint);
+        network.run_load(3000, 1);
+        assert_eq!(network.activations.len(), activation_count);
+    }
+}

@@ -80,6 +80,8 @@ pub struct Network {
     /// How far the clock of the client is ahead of the block time.
     pub clock_lead: u64,
     pub behaviors: Vec<Behavior>,
+    /// It keeps answering a backlog of reads.
+    pub draining_endpoint: Option<usize>,
     /// From the gossip of a transaction to the earliest block that includes it.
     pub commit_delay: u64,
     pub next_block_at: u64,
@@ -136,6 +138,7 @@ impl Network {
             time: 0,
             clock_lead: 0,
             behaviors: vec![Behavior::Healthy; endpoint_count],
+            draining_endpoint: None,
             commit_delay: 350,
             next_block_at: 0,
             capacity: 1_000_000,
@@ -167,6 +170,9 @@ impl Network {
             self.time += 1;
             self.admission_credit = (self.admission_credit + self.capacity).min(self.capacity * 20);
             (0..rate).for_each(|_| self.submit_transaction());
+            if let Some(endpoint) = self.draining_endpoint {
+                self.router.handle_event(Event::Draining(endpoint), self.get_now());
+            }
             if self.time >= self.next_block_at {
                 self.commit_block();
             }

@@ -113,6 +113,8 @@ impl Submissions {
                 () = waiter.wait_for_commit() => true,
                 result = timeout_at(deadline, self.wait_for_block_time(expires_at)) => result.is_ok(),
                 () = self.wait_end.cancelled() => false,
+                // The caller repeats the call, and is then told to use another node.
+                () = self.tip.wait_for_lag() => false,
                 error = self.tip.wait_for_removal() => return Err(error),
             };
             if !is_woken {

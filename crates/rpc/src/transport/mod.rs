@@ -1,7 +1,7 @@
 //! Accepts connections and serves HTTP/1.1 and WebSocket on them. There is no HTTP/2, whose streams would evade
 //! the limits on connections.
 
-mod certificates;
+mod deduplication;
 mod drain;
 mod frames;
 mod http;

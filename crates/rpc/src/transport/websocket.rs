@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::LINGER_TIMEOUT;
-use super::certificates::SentCertificates;
+use super::deduplication::{SentBooks, SentCertificates};
 use super::frames::{encode_close_frame, read_request, write_frames};
 use crate::connection::Connection;
 use crate::limits::{INPUT_WINDOW_BYTES, TRANSFER_TIMEOUT};
@@ -145,9 +145,10 @@ async fn run_requests(
 }
 
 async fn send_messages(mut writer: impl AsyncWrite + Unpin, connection: &Connection) -> io::Result<()> {
-    let mut sent_certificates = SentCertificates::default();
+    let (mut sent_certificates, mut sent_books) = (SentCertificates::default(), SentBooks::default());
     while let Some(mut frames) = connection.outbox.take_frames().await {
         sent_certificates.insert_notifications(&mut frames, connection);
+        frames.iter_mut().for_each(|frame| sent_books.deduplicate_result(&mut frame.message));
         write_frames(&mut writer, &frames).await?;
     }
     writer.write_all(&encode_close_frame(connection.outbox.get_close_reason())).await?;

@@ -1,6 +1,6 @@
-//! The connection options `certificatesOnce` and `readTimeoutMs`, and the priority of probes.
+//! The connection options `certificatesOnce`, `booksOnce` and `readTimeoutMs`, and the priority of probes.
 
-use jonquil_api::SENT_CERTIFICATE_COUNT;
+use jonquil_api::{RESULT_SLOT_COUNT, ResultSlots, SENT_CERTIFICATE_COUNT};
 use jonquil_exchange::MAX_MEMO_BYTES;
 use serde_json::{Value, json};
 
@@ -103,4 +103,32 @@ async fn probe_passes_a_backlog_whose_stale_reads_are_refused() {
     assert!(read["error"]["message"].as_str().unwrap().contains("readTimeoutMs"), "{read}");
     assert_eq!(read["error"]["data"]["name"], "RateLimited");
     assert_eq!(connection.call_until_admitted("getParameters", json!({})).await["result"]["height"], 1);
+}
+
+#[tokio::test]
+async fn equal_book_refers_to_its_slot_until_that_is_reused() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    chain.commit_block(Vec::new());
+    let (mut connection, mut plain) =
+        (connect_with_query(&node, "booksOnce=true").await, connect_with_query(&node, "").await);
+    let mut slots = ResultSlots::default();
+    let mut is_reference = async |depth: usize| {
+        let parameters = json!({"market": 0, "depth": depth});
+        let text = connection.call_until_admitted("getOrderBook", parameters.clone()).await;
+        // The member order of `Value` is alphabetical.
+        let text = text["loadFrom"]
+            .as_u64()
+            .map_or(text.to_string(), |slot| format!(r#"{{"id":1,"result":null,"loadFrom":{slot}}}"#));
+        let expanded = slots.expand_response(text.as_bytes());
+        let response: Value = serde_json::from_str(expanded.as_ref().unwrap_or(&text)).unwrap();
+        assert_eq!(response["result"], plain.call_until_admitted("getOrderBook", parameters).await["result"]);
+        expanded.is_some()
+    };
+    assert!(!is_reference(1).await && is_reference(1).await);
+    chain.commit_block(vec![crate::streams::sign_order(&chain, 0, 1, jonquil_exchange::Side::Sell, 5)]);
+    for depth in 1..=RESULT_SLOT_COUNT {
+        assert!(!is_reference(depth).await && is_reference(1).await);
+    }
+    assert!(!is_reference(RESULT_SLOT_COUNT + 1).await && !is_reference(1).await);
 }

@@ -403,9 +403,7 @@ async fn reads_leave_the_outdated_backend_of_two_balancers() {
     wait_until(async || client.get_account(get_address(1)).await.unwrap().get_height() >= height).await;
 }
 
-/// Known issue: a search compares only the latest blocks, and a refusal starts no new connection.
 #[tokio::test]
-#[should_panic(expected = "the read has stayed with the refusing backend")]
 async fn read_leaves_a_current_backend_that_withholds_state() {
     let chain = Chain::new(4);
     chain.commit_block(Vec::new());

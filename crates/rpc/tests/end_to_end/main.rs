@@ -38,6 +38,7 @@ mod protocol;
 mod proxy;
 mod rate_limits;
 mod read_overload;
+mod read_recovery;
 mod retired_sets;
 mod send_and_wait;
 mod signing_clock;

@@ -66,7 +66,7 @@ impl RawConnection {
 }
 
 /// Returns the endpoint of a proxy for `target`. `rewrite_request` gets each request, and
-/// `rewrite_result` each result and notification; it sets the value to null to drop the message.
+/// `rewrite_result` each result, notification and detached header; it sets the value to null to drop the message.
 pub async fn start_proxy(
     target: String,
     rewrite_request: Rewrite,
@@ -86,25 +86,29 @@ pub async fn start_proxy(
             tokio::spawn(async move {
                 loop {
                     tokio::select! {
-                        request = client.next() => {
-                            let Some(Ok(Message::Text(text))) = request else { return };
-                            let mut request: Value = serde_json::from_str(&text).unwrap();
-                            rewrite_request(&mut request);
-                            node.send_json(request).await;
-                        }
-                        response = node.0.next() => {
-                            let Some(Ok(Message::Text(text))) = response else { return };
-                            let mut message: Value = serde_json::from_str(&text).unwrap();
-                            let pointer = if message.get("params").is_some() { "/params/result" } else { "/result" };
-                            if let Some(result) = message.pointer_mut(pointer) {
-                                rewrite_result(result);
-                                if result.is_null() {
-                                    continue;
-                                }
-                            }
-                            let _ = client.send(Message::text(message.to_string())).await;
-                        }
-                    }
+                                            request = client.next() => {
+                                                let Some(Ok(Message::Text(text))) = request else { return };
+                                                let mut request: Value = serde_json::from_str(&text).unwrap();
+                                                rewrite_request(&mut request);
+                                                node.send_json(request).await;
+                                            }
+                                            response = node.0.next() => {
+                                                let Some(Ok(Message::Text(text))) = response else { return };
+                                                let mut message: Value = serde_json::from_str(&text).unwrap();
+                                                let pointer = match message["method"].as_str() {
+                     Some("certificate") => "/params",
+                     Some(_) => "/params/result",
+                     None => "/result",
+                    };
+                                                if let Some(result) = message.pointer_mut(pointer) {
+                                                    rewrite_result(result);
+                                                    if result.is_null() {
+                                                        continue;
+                                                    }
+                                                }
+                                                let _ = client.send(Message::text(message.to_string())).await;
+                                            }
+                                        }
                 }
             });
         }

@@ -10,7 +10,7 @@ use jonquil_types::{Backoff, Height, MonotonicTime};
 
 use self::outliers::MAX_SUCCESSOR_QUIET_TIME;
 use super::health::{AnsweredProbe, Fault, Health, Penalty, Region};
-use super::{EndpointIndex, RouteId, TICK_INTERVAL};
+use super::{DRAINING_DURATION, EndpointIndex, RouteId, TICK_INTERVAL};
 use crate::ClientError;
 use crate::config::REFERENCE_BLOCK_INTERVAL;
 
@@ -351,6 +351,10 @@ impl Routes {
             .lag
             .record_answer_delay(answer_delay.saturating_sub(health.round_trip.unwrap_or(Duration::MAX)));
         health.is_saturated = is_saturated;
+    }
+
+    pub fn record_draining(&mut self, endpoint: EndpointIndex, now: MonotonicTime) {
+        self.endpoints[endpoint].draining_until = now + DRAINING_DURATION;
     }
 
     pub fn record_watch(&mut self, endpoint: EndpointIndex, now: MonotonicTime) {

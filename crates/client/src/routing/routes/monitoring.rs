@@ -112,7 +112,8 @@ impl Routes {
         let is_behind = (missing_height.zip(active.answered_probe))
             .is_some_and(|((_, shown_at), probe)| probe.sent_at >= shown_at + timeout * 2)
             && self.iter_alternatives(id, index).any(is_ahead);
-        if (is_slow || is_behind) && self.is_available(index) {
+        // A node that is behind says so in its answers to the reads.
+        if (is_slow || is_behind) && self.is_available(index) && now >= active.draining_until {
             if is_slow {
                 self.endpoints[index].timed_out_routes.push(id);
             } else {
