@@ -45,7 +45,8 @@ A lone validator on two cores, which has few undecided blocks, took 7.6 µs in `
 | Two stages: elapsed | 3.08, 2.63, 2.87 |
 | The application's thread in them | 2.76, 2.35, 2.60 |
 
-So the rate is now that of the application, plus a tenth for the commits that pause it. These runs precede the split of a commit's records among the helpers, which shortens that pause.
+So the rate is now that of the application, plus a tenth for the commits that pause it. These runs precede the split of a commit's records among the helpers.
+Two pairs with it gave 3.25 and 2.40 against 4.20 and 3.15, and a pause of 0.29 and 0.20 against 0.27-0.32: the noise hides whether the split gains anything.
 
 **Memory,** of a lone validator with 30 million accounts at 20,000 tx/s, in one pair of runs: 4.0 GB against 6.5, and `active` after 4.7 s against 8.1. The old version had made its copy before it answered, so neither showed a commit gap above 81 ms.
 
@@ -63,6 +64,9 @@ So the rate is now that of the application, plus a tenth for the commits that pa
 `crates/workers/tests/differential` compares the workers with `execute_block` on a flat state, under three thread layouts, with forks, discards, restores and a concurrent reader. Digests pin the oracle's own results.
 Of eleven seeded defects, nine fail it within its first five seeds: a filter's false positive taken as a deletion; the committed entry count; ancestors missing from an iteration, the tree or the free list; own deletions still iterated;
 a deleted predecessor's link; kept forks; and no wait for a restore. With an ignored deletion and with a gap that hides a live key it does not terminate, and `crates/state/tests/overlay_tree.rs` fails an assertion.
+
+Three runs of a harness of power losses and disk damage on five busy cores lost nothing. Two ended because a node had not caught up within 45 s: one of an early build of this change, with a
+follower that wrote a segment for each block, and one of 8ed013ae. The final build passed.
 
 ## Roofline and next steps
 
