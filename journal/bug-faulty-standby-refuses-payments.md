@@ -7,7 +7,7 @@
 **Cause.** Transactions became overdue by the local clock, although no block could have included them. The standby's answer to the copy then moved the stream there.
 The endpoint that a stream has left was also excluded from the failover of all its later transactions, so one refusal was final.
 
-The bug is open. `checks/known_issues/faulty-standby-refuses-payments` and four tests in `crates/client/tests/routing/light_load.rs` are expected failures.
+**Tests.** `checks/reproductions/faulty-standby-refuses-payments`, and `crates/client/tests/routing/light_load.rs`.
 
 ## A reverted fix
 
@@ -23,8 +23,28 @@ Each regression also has a test in `light_load.rs`, which failed before the reve
 
 **Wrong guess.** Allowing the return also in a session that an unpaid removal blocks: new transactions then kept the stream between two endpoints, and it never collected enough blocking verdicts.
 
-## Not tried
+## The fix: a copy only adds
 
-- Sending the copies as now, and ignoring their answers until the block time has passed `valid_from`.
-- Keeping an endpoint eligible for failover if only an overdue copy moved the stream away from it.
-- Trusting an acceptance in a backlog. The client sees the same answers as from a faulty active endpoint that keeps accepting an unpaid transaction, beside an honest standby. That endpoint could then block the session until the window ends.
+| The answer to a copy | Before | Now |
+|---|---|---|
+| Invalid, or a missing predecessor | A refusal, which moved the stream or abandoned the transaction | The node that has accepted the transaction is asked again, and its answer counts |
+| Not heard of | The stream moved there, and the acceptor was blamed | The stream's other transactions are copied there too. It moves, and the acceptor is blamed, if a confirmation follows within 1.5 times `resend_timeout` |
+
+Two pairs of cases give the client the same answers, so no rule can tell them apart. The design makes the wrong guess harmless instead.
+
+**A dropping acceptor, or a lying standby in a backlog of 1 to 2 s.** In both, a confirmation follows the reported loss, so an honest endpoint can still be suspended. Therefore:
+
+- an endpoint that is suspended for dropping still gets copies and failovers;
+- the copies of one transaction go to each endpoint in turn;
+- refusals count per transaction and distinct endpoint, and a transaction that has used up the stream's endpoints goes to one that has not refused it. The reverted rule lacked this: it counted refusals, so two faulty endpoints could supply three.
+
+**An acceptor that keeps accepting an unpaid transaction, or a standby that lies about a valid one.** The earlier endpoint of the list decides. A faulty first endpoint that does this now delays the
+successors until the last sixth of the window, 20 s by default, unless `max_refusal_count` others refuse; before, it was about 1 s. Cancels still pass after 2 s. In exchange, a faulty standby can harm only a transaction that the chain has omitted for that long.
+
+## Wrong guesses
+
+- **"The acceptor's silence shows that it dropped the transaction."** A node that drops a submission still sends its confirmation when another node has gossiped it.
+- **Choosing the target of a check by its first transaction alone.** Under load each call mixed first and second copies, so the second ones went to the same dropping node. Two droppers cost 6.7 s instead of under 3. A node that has reported a loss now ranks lower until it confirms something.
+- **Skipping transactions that had been copied once** when spreading a stream. Behind two droppers, transactions expired.
+- **"A suspended honest endpoint still gets every transaction."** With two lying standbys and a backlog of 9 s, only the slow oldest transaction was ever copied, and the droppers held its successors until they expired.
+  A repeated report by one node no longer renews the suspicion, and a check at a preferred endpoint spreads the stream even if it finds no loss.

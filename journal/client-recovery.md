@@ -64,6 +64,7 @@ The router already left such a node by comparing heights. What changed is for cl
 - **Charging every retry.** An endpoint that refuses all reads would then use up the budget, and nine reads in ten would fail beside an honest standby. A read that succeeds gets back the tokens of the calls that followed a refusal, which duplicate no answer.
 - **Newest first in the queue.** It would end a backlog at once, but starves some tasks of a program that simply has more concurrent reads than the window.
 - **The block ID in a light notification.** A node knows it from the proposal, so it proves nothing. A height counts when its certificate has arrived from anywhere.
+- **A return after one probe, always.** The second probe is when a returning node's lag is compared with its region's. It is omitted only after a silence, and if no node of that region is available, which is when the client is paying for distance. Returning that soon to a node that had said it was behind cut one seed of a fivefold overload to 8,100 tx/s, below its limit.
 
 ## The bound of everything that the Rust client repeats
 
@@ -77,14 +78,15 @@ T is `request_timeout` (1.5 s), and R is `resend_timeout` (1 s).
 | Repetition after a change proof; after an outdated answer | Once per call; twice per read |
 | Late or abandoned call | Holds its permit for at most 4 T |
 | Fetch of a missing header | One at a time per connection, after 10 ms, and after the fetch of another connection or 50 ms. So at most one per connection and height |
-| Probe | One in flight per connection, and one queued for all later callers. It has a certificate only for a new height. The router's are at least 200 ms apart per endpoint, growing to 2 s in a stall |
+| Probe | One in flight per connection, and one queued for all later callers. It has a certificate only for a new height. The router's are at least 200 ms apart per endpoint, growing to 2 s in a stall; a returning endpoint gets two per second |
 | Watch; region | One call per watched endpoint in 2 s; one per endpoint until it is known |
 | Tip poll | One per set of endpoints in `max_block_age` / 2, or in 500 ms while the chain advances and answers are outdated. `fetch_newest_header` polls per call, through the shared probes, and repeats one probe every 200 ms |
 | Search for a backend | Three trial connections, then a pause that doubles from 0.5 to 16 s. Two calls for a withheld read |
 | Handshake | One attempt in flight per connection slot, whose failure all waiters share. Without a standby, up to five within `connect_timeout` |
 | Resend of a transaction | `max_send_count` (8) accepted sends, within the window of 8,192 per endpoint. A refused stream waits 100 ms, doubling to 2 s. In an overload, each resend replaces a new submission |
-| Failover after a refusal | `max_refusal_count` (3) refusals per transaction, and none in an overload. Six for a blocking removal |
+| Failover after a refusal | `max_refusal_count` (3) distinct endpoints per transaction, and none in an overload. Six for a blocking removal |
 | Overdue check | One in flight per endpoint: four per R while they find nothing, or else twice the last losses, up to 128. One transaction is copied every R to 4 R |
+| After a copy | One copy to the acceptor per refusal. One call of at most 1,024 per tick and endpoint to spread a stream |
 | Fee check | 64 transactions per stream, every 75 to 300 ms, for 2 R, and none in an overload |
 | Lookup of an omitted confirmation | 64 at a time, for T |
 | Expiry scan | One task per set of endpoints, 200 ms between scans, 20 downloads at a time, each list once, until `expiry_timeout` |

@@ -179,9 +179,8 @@ fn fivefold_overload_refuses_no_cancel_within_the_fair_share() {
     FIVEFOLD_OVERLOADS.iter().for_each(assert_no_refused_fair_cancel);
 }
 
-/// Known issue: a validator that lacks the CPU time to read the flood answers the cancels behind it late.
+/// A validator that lacks the CPU time to read the flood answers the cancels behind it late, so the client must leave it.
 #[test]
-#[should_panic(expected = "a cancel within the fair share was refused")]
 fn fivefold_overload_of_slow_validators_refuses_no_cancel_within_the_fair_share() {
     assert_no_refused_fair_cancel(&predict_surge(&format!("{FIVEFOLD_SURGE} --slow 2 --slow-speed 0.3")));
 }

@@ -41,6 +41,11 @@ impl Fault {
         matches!(self, Self::Disconnected | Self::Dropping)
     }
 
+    /// Whether the cause may have been the link or the client. A node that was behind often falls behind again.
+    pub(super) fn is_silence(self) -> bool {
+        matches!(self, Self::Disconnected | Self::Unresponsive)
+    }
+
     /// Returns `None` for an error that concerns the request or the load, and not the node.
     pub(super) fn from_error(error: &ClientError) -> Option<Self> {
         match error {
@@ -207,6 +212,14 @@ impl Health {
         })
     }
 
+    /// Whether it is available, is suspended for a stall, or has answered a probe since its last fault.
+    pub fn is_answering(&self) -> bool {
+        self.suspension.is_none_or(|suspension| {
+            suspension.fault == Fault::Stalled
+                || self.answered_probe.is_some_and(|probe| probe.answered_at > suspension.failed_at)
+        })
+    }
+
     pub fn is_suspended_for_lag(&self) -> bool {
         self.suspension.is_some_and(|suspension| suspension.fault == Fault::Lagging)
     }
@@ -229,13 +242,14 @@ impl Health {
         is_due
     }
 
-    /// Ends the suspension after its penalty, once two probes in a row were current. A node that is catching up so gets
-    /// no request of the user.
+    /// Ends the suspension after its penalty, once a probe is current. It takes a second probe if the node was behind,
+    /// or with `has_peer`: another node of its region then serves as well, and the two are compared before that probe.
     pub fn review_suspension(
         &mut self,
         probed_height: Height,
         best_height: Height,
         is_current: bool,
+        has_peer: bool,
         now: MonotonicTime,
     ) {
         let is_penalized = self.is_penalized(now);
@@ -243,7 +257,9 @@ impl Health {
             suspension.has_recovered = probed_height >= suspension.required_height;
             suspension.required_height = suspension.required_height.max(best_height);
             let is_current = is_current && suspension.has_recovered && !is_penalized;
-            std::mem::replace(&mut suspension.was_current, is_current) && is_current
+            (std::mem::replace(&mut suspension.was_current, is_current)
+                || !has_peer && suspension.fault.is_silence())
+                && is_current
         });
     }
 }

@@ -160,13 +160,15 @@ struct Call {
     purpose: CallPurpose,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum CallPurpose {
     Submission,
     /// Copies of the overdue transactions that this endpoint had accepted.
     OverdueCheck(EndpointIndex),
-    /// Copies of the accepted transactions that removals wait for, to the endpoint that has accepted them.
+    /// Copies to the endpoint that has accepted them: of what a removal waits for, or of what another node has refused.
     FeeCheck,
+    /// Copies of the rest of a stream, after the check of its oldest transaction. Only a confirmation counts.
+    Spread,
 }
 
 pub struct Router<C = Confirmation> {
@@ -296,7 +298,7 @@ impl<C> Router<C> {
             let is_in_use = self.routes.handle_tick(self.streams.needs_block_time(), now, &mut self.actions);
             self.apply_changes(now);
             let overdue_checks = self.checks.start_checks(&mut self.streams, &self.routes, now);
-            for call in overdue_checks.into_iter().chain(self.streams.take_fee_checks()) {
+            for call in overdue_checks.into_iter().chain(self.streams.take_copy_calls()) {
                 self.start_call(call);
             }
             self.next_tick_at = is_in_use.then_some(now + TICK_INTERVAL);
@@ -345,6 +347,9 @@ impl<C> Router<C> {
 
     /// Lets the submissions, reads and streams follow what has happened to the endpoints.
     fn apply_changes(&mut self, now: MonotonicTime) {
+        while let Some(endpoint) = self.streams.poll_loss() {
+            self.checks.record_losses(endpoint, 1, &mut self.routes, now);
+        }
         while let Some((endpoint, fault)) = self.routes.poll_fault() {
             self.streams.fail_over_streams(endpoint, fault, &self.routes, now);
         }

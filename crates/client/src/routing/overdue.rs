@@ -2,7 +2,8 @@
 //!
 //! A check sends a copy of an endpoint's oldest overdue transaction to another node. If that node holds it
 //! already, or has no capacity, the chain is slow, and the next check waits. Otherwise the next check follows at
-//! once with twice as many, so the copies are proportional to the losses and not to the backlog.
+//! once with twice as many, so the copies are proportional to the losses and not to the backlog. Another node's claim of a
+//! loss counts against the endpoint only once the transaction is confirmed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use jonquil_types::{MonotonicTime, scale_block_count};
 
 use super::routes::Routes;
 use super::streams::{Attempt, Streams};
-use super::{Call, CallPurpose, EndpointIndex, Fault, Reply};
+use super::{Call, CallPurpose, EndpointIndex, Fault, Reply, RouteId};
 use crate::{ClientError, ErrorKind};
 
 /// This many transactions of any size fit in one call.
@@ -34,10 +35,12 @@ struct Record {
     next_check_at: MonotonicTime,
     /// The transactions that the previous check found lost or invalid.
     found_count: usize,
-    /// Checks that found no loss since nothing was overdue. It selects the node that gets the copies, because
+    /// Checks that found no loss since nothing was overdue. It selects the node that gets a first copy, because
     /// one node may cover for another.
     negative_count: usize,
     loss_score: usize,
+    /// Checks in which this node has reported another's loss, since its own last confirmation.
+    report_count: usize,
 }
 
 pub(super) struct OverdueChecks {
@@ -60,8 +63,8 @@ impl OverdueChecks {
     }
 
     pub fn record_confirmations(&mut self, endpoint: EndpointIndex, count: usize) {
-        let score = &mut self.records[endpoint].loss_score;
-        *score = score.saturating_sub(count);
+        let record = &mut self.records[endpoint];
+        (record.loss_score, record.report_count) = (record.loss_score.saturating_sub(count), 0);
     }
 
     pub fn start_checks<C>(
@@ -83,37 +86,66 @@ impl OverdueChecks {
         let record = &mut self.records[endpoint];
         let is_due = !record.is_checking && now >= record.next_check_at;
         let mut remaining_count = if is_due { (record.found_count * 2).clamp(1, MAX_COPY_COUNT) } else { 0 };
-        let (mut call, mut call_route) = (Call::new(endpoint), None);
-        let mut postponed = Vec::new();
-        while let Some(&(_, attempt)) = record.accepted.front().filter(|(due_at, _)| *due_at <= now) {
+        if is_due && now - record.next_check_at > self.resend_timeout * 2 * CHECKS_PER_TIMEOUT {
+            record.negative_count = 0;
+        }
+        let (mut check, mut postponed) = (None::<(RouteId, Call)>, Vec::new());
+        while let Some(&(_, attempt)) = self.records[endpoint].accepted.front().filter(|it| it.0 <= now) {
             if let Some((route, check_at)) = streams.get_check_time(attempt) {
-                if remaining_count == 0 || !call.has_space() {
+                if remaining_count == 0 || check.as_ref().is_some_and(|(_, call)| !call.has_space()) {
                     break;
                 }
                 if check_at <= now {
-                    if *call_route.get_or_insert(route) != route {
+                    let select_target = || {
+                        self.select_target(endpoint, route, |it| streams.count_copies(attempt, it), routes)
+                    };
+                    let (call_route, call) = check.get_or_insert_with(|| (route, Call::new(select_target())));
+                    if *call_route != route {
                         break;
                     }
-                    streams.add_copy(attempt, &mut call, now);
+                    streams.add_copy(attempt, call, now);
                     remaining_count -= 1;
                 }
                 postponed.push((now + self.resend_timeout, attempt));
             }
-            record.accepted.pop_front();
+            self.records[endpoint].accepted.pop_front();
         }
-        record.accepted.extend(postponed);
-        let route = call_route?;
-        if now - record.next_check_at > self.resend_timeout * 2 * CHECKS_PER_TIMEOUT {
-            record.negative_count = 0;
+        self.records[endpoint].accepted.extend(postponed);
+        let (_, call) = check?;
+        self.records[endpoint].is_checking = true;
+        Some(Call { purpose: CallPurpose::OverdueCheck(endpoint), ..call })
+    }
+
+    /// The copies of one transaction go to each node in turn, so no node can keep it from an honest one.
+    fn select_target(
+        &self,
+        endpoint: EndpointIndex,
+        route: RouteId,
+        count_copies: impl Fn(EndpointIndex) -> usize,
+        routes: &Routes,
+    ) -> EndpointIndex {
+        let is_first_copy = (0..self.records.len()).all(|index| count_copies(index) == 0);
+        let position = if is_first_copy { self.records[endpoint].negative_count } else { 0 };
+        let get_cost = |index: EndpointIndex| {
+            let record = &self.records[index];
+            (count_copies(index), record.loss_score.div_ceil(LOSS_WEIGHT) + record.report_count)
+        };
+        routes.select_alternative(route, endpoint, position, get_cost).unwrap_or(endpoint)
+    }
+
+    pub fn record_losses(
+        &mut self,
+        endpoint: EndpointIndex,
+        count: usize,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        let record = &mut self.records[endpoint];
+        record.loss_score += count * LOSS_WEIGHT;
+        if record.loss_score >= SUSPENSION_SCORE {
+            (record.loss_score, record.found_count) = (0, 0);
+            routes.record_fault(endpoint, Fault::Dropping, now);
         }
-        record.is_checking = true;
-        let position = record.negative_count;
-        let get_loss_count = |index: EndpointIndex| self.records[index].loss_score.div_ceil(LOSS_WEIGHT);
-        // A suspension can outlast the window, so a node that only waits for its end is better than `endpoint`.
-        let target = (routes.select_alternative(route, endpoint, position, get_loss_count))
-            .or_else(|| routes.select_successor(route, |index| index == endpoint))
-            .unwrap_or(endpoint);
-        Some(Call { endpoint: target, purpose: CallPurpose::OverdueCheck(endpoint), ..call })
     }
 
     pub fn handle_replies<C>(
@@ -129,14 +161,12 @@ impl OverdueChecks {
             self.records[call.endpoint].accepted.extend(accepted.map(|(attempt, _)| (due_at, attempt)));
         }
         let CallPurpose::OverdueCheck(endpoint) = call.purpose else { return };
+        let passed_height =
+            routes.get_height(endpoint).max(routes.get_best_height() - self.max_confirmation_lag);
         let is_lost = |(_, reply): &(Attempt, &Reply<C>)| match reply {
             Reply::Pending { was_pending } => !was_pending,
             // The confirmation of a recent height that the endpoint has not passed may be on its way.
-            Reply::Confirmed(height, _) => {
-                let passed_height =
-                    routes.get_height(endpoint).max(routes.get_best_height() - self.max_confirmation_lag);
-                *height < passed_height || call.endpoint == endpoint
-            }
+            Reply::Confirmed(height, _) => *height < passed_height || call.endpoint == endpoint,
             Reply::Failed(_) => false,
         };
         let record = &mut self.records[endpoint];
@@ -150,10 +180,11 @@ impl OverdueChecks {
             record.next_check_at = now + self.resend_timeout / CHECKS_PER_TIMEOUT;
             record.negative_count += 1;
         }
-        record.loss_score += loss_count * LOSS_WEIGHT;
-        if record.loss_score >= SUSPENSION_SCORE {
-            (record.loss_score, record.found_count) = (0, 0);
-            routes.record_fault(endpoint, Fault::Dropping, now);
-        }
+        let is_proven = |item: &(Attempt, &Reply<C>)| {
+            is_lost(item) && (call.endpoint == endpoint || matches!(item.1, Reply::Confirmed(..)))
+        };
+        let proven_count = call.iter_attempts(replies).filter(is_proven).count();
+        self.records[call.endpoint].report_count += usize::from(loss_count > proven_count);
+        self.record_losses(endpoint, proven_count, routes, now);
     }
 }

@@ -118,7 +118,6 @@ fn assert_all_included(network: &mut Network, transaction_count: usize) {
 }
 
 #[test]
-#[should_panic(expected = "a valid transaction is not included")]
 fn faulty_standbys_cost_a_fast_clock_no_transaction() {
     for (behavior, has_cancels) in
         [Behavior::Invalidating, Behavior::Dropping].into_iter().flat_map(|it| [(it, false), (it, true)])
@@ -131,7 +130,6 @@ fn faulty_standbys_cost_a_fast_clock_no_transaction() {
 }
 
 #[test]
-#[should_panic(expected = "a valid transaction is not included")]
 fn standbys_that_call_copies_invalid_cost_no_transaction_in_a_stall() {
     let mut network = create_network_with_faulty_standbys(Behavior::Invalidating);
     network.run_load(1000, 0);
@@ -140,7 +138,6 @@ fn standbys_that_call_copies_invalid_cost_no_transaction_in_a_stall() {
 }
 
 #[test]
-#[should_panic(expected = "a valid transaction is not included")]
 fn later_transaction_returns_to_an_endpoint_that_its_stream_has_left() {
     let mut network = Network::from_orders(&[vec![0, 1, 2]], 135);
     (network.select_account, network.commit_delay) = (|_| 0, 900);
@@ -153,9 +150,40 @@ fn later_transaction_returns_to_an_endpoint_that_its_stream_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "a valid transaction is not included")]
 fn standbys_that_call_copies_invalid_cost_no_transaction_in_a_backlog() {
     let mut network = create_network_with_faulty_standbys(Behavior::Invalidating);
     network.commit_delay = 3000;
     assert_all_included(&mut network, 40);
+}
+
+#[test]
+fn no_mix_of_faulty_standbys_costs_a_transaction_in_a_backlog() {
+    let behaviors = [
+        Behavior::Invalidating,
+        Behavior::Dropping,
+        Behavior::Refusing,
+        Behavior::Failing(ErrorKind::PredecessorMissing),
+        Behavior::Failing(ErrorKind::InternalError),
+    ];
+    for (first, second) in behaviors.into_iter().flat_map(|first| behaviors.map(|second| (first, second))) {
+        for commit_delay in [1100, 1600, 2400, 4000, 9000] {
+            println!("{first:?}, {second:?}, commit_delay {commit_delay}");
+            let mut network = create_network_with_faulty_standbys(first);
+            (network.behaviors[2], network.commit_delay) = (second, commit_delay);
+            assert_all_included(&mut network, 120);
+        }
+    }
+}
+
+#[test]
+fn endpoint_that_accepts_an_invalid_transaction_gets_no_successor_expired() {
+    for faulty_index in 0..3 {
+        let mut network = Network::from_orders(&[vec![0, 1, 2]], 135);
+        (network.select_account, network.is_invalid) = (|_| 0, |sequence| sequence == 0);
+        network.behaviors[faulty_index] = Behavior::Dropping;
+        submit_transactions(&mut network, 8);
+        network.run_load(15_000, 0);
+        let included_count = network.records.values().filter(|it| it.height.is_some()).count();
+        assert_eq!(included_count, 7, "faulty_index {faulty_index}");
+    }
 }

@@ -489,3 +489,14 @@ fn own_backlog_of_reads_moves_no_route_to_another_region() {
         assert_eq!(network.activations.len(), activation_count);
     }
 }
+
+#[test]
+fn failover_prefers_a_near_endpoint_to_an_earlier_distant_one() {
+    // Each near endpoint is first in one route, so its round trip is known.
+    let mut network = Network::from_orders(&[vec![0, 2, 4, 1, 3, 5], vec![1, 0, 2, 4, 3, 5]], 135);
+    network.run_load(3000, 1);
+    network.behaviors[0] = Behavior::Down;
+    network.run_load(6000, 1);
+    assert_eq!(finish_run(&mut network, 0).refused_count, 0);
+    assert!(matches!(network.activations[..], [.., (_, 1)]), "{:?}", network.activations);
+}

@@ -25,6 +25,8 @@ const MAX_PROMPT_ANSWER_DELAY: Duration = Duration::from_millis(100);
 const REGION_FAILURE_WINDOW: Duration = Duration::from_secs(3);
 /// Healthy nodes of different regions commit a height up to this far apart.
 const COMMIT_SPREAD: Duration = Duration::from_millis(100);
+/// An endpoint is near if its round trip exceeds that of the first endpoint of the route by at most this.
+const NEAR_MARGIN: Duration = Duration::from_millis(30);
 
 struct Route {
     order: Vec<EndpointIndex>,
@@ -148,13 +150,8 @@ impl Routes {
         self.endpoints[endpoint].suspension.is_none()
     }
 
-    /// Whether `endpoint` is available, is suspended for a stall, or has answered a probe since its last fault.
     pub fn is_responsive(&self, endpoint: EndpointIndex) -> bool {
-        let health = &self.endpoints[endpoint];
-        health.suspension.is_none_or(|suspension| {
-            suspension.fault == Fault::Stalled
-                || health.answered_probe.is_some_and(|probe| probe.answered_at > suspension.failed_at)
-        })
+        self.endpoints[endpoint].is_answering()
     }
 
     pub fn is_overloaded(&self, route: RouteId, now: MonotonicTime) -> bool {
@@ -171,7 +168,13 @@ impl Routes {
             return Some(route.active);
         }
         let untried = route.order.iter().copied().filter(|index| !tried.contains(index));
-        untried.min_by_key(|&index| self.rank_endpoint(route, index))
+        untried.min_by_key(|&index| (self.rank_endpoint(route, index), !self.is_near(route, index)))
+    }
+
+    fn is_near(&self, route: &Route, endpoint: EndpointIndex) -> bool {
+        let round_trips = self.endpoints[endpoint].round_trip.zip(self.endpoints[route.order[0]].round_trip);
+        round_trips.is_some_and(|(round_trip, first)| round_trip <= first + NEAR_MARGIN)
+            || endpoint == route.order[0]
     }
 
     /// Returns an endpoint that is worth a resend: the active one, another available one that answers its probes,
@@ -182,8 +185,6 @@ impl Routes {
         is_tried: impl Fn(EndpointIndex) -> bool,
     ) -> Option<EndpointIndex> {
         let route = &self.routes[route.0];
-        let is_usable =
-            |index: &EndpointIndex| self.endpoints[*index].suspension.is_none_or(|it| it.has_recovered);
         let active = route.active;
         // A failover has passed over the endpoints before the active one, so they come last.
         let (earlier, later) = route.order.split_at(route.order.iter().position(|&index| index == active)?);
@@ -191,7 +192,20 @@ impl Routes {
         let is_answering = |index| {
             self.is_available(index) && (index == active || !self.is_overtaken(&self.endpoints[index]))
         };
-        untried.clone().find(|&index| is_answering(index)).or_else(|| untried.find(is_usable))
+        untried
+            .clone()
+            .find(|&index| is_answering(index))
+            .or_else(|| untried.find(|&index| self.is_usable(index)))
+    }
+
+    /// A suspension can outlast a window, and a faulty node may have caused one for dropping.
+    fn is_usable(&self, endpoint: EndpointIndex) -> bool {
+        self.endpoints[endpoint].suspension.is_none_or(|it| it.has_recovered || it.fault == Fault::Dropping)
+    }
+
+    /// Whether `endpoint` precedes `other` in the order of `route`.
+    pub fn is_preferred(&self, route: RouteId, endpoint: EndpointIndex, other: EndpointIndex) -> bool {
+        self.routes[route.0].order.iter().take_while(|&&index| index != other).any(|&index| index == endpoint)
     }
 
     /// Returns an endpoint other than `failed` for a transaction of `submitted_at` that has met only faulty nodes: any
@@ -219,21 +233,30 @@ impl Routes {
         self.iter_available(route).filter(move |&index| index != excluded)
     }
 
-    /// Returns the alternative to `excluded` at `position`, modulo their number, counting from the best of those with the
-    /// lowest `get_loss_count`.
+    /// Returns the alternative to `excluded` at `position`, modulo the number of available ones, counting from the best of
+    /// those with the lowest `get_cost`. A suspended one is selected only if its first cost is lower.
     pub fn select_alternative(
         &self,
         id: RouteId,
         excluded: EndpointIndex,
         position: usize,
-        get_loss_count: impl Fn(EndpointIndex) -> usize,
+        get_cost: impl Fn(EndpointIndex) -> (usize, usize),
     ) -> Option<EndpointIndex> {
-        let (route, mut alternatives) =
-            (&self.routes[id.0], Vec::from_iter(self.iter_alternatives(id, excluded)));
+        let route = &self.routes[id.0];
+        let mut alternatives = Vec::from_iter(
+            route.order.iter().copied().filter(|&index| index != excluded && self.is_usable(index)),
+        );
         alternatives.sort_by_cached_key(|&index| {
-            (get_loss_count(index), index != route.active, self.rank_endpoint(route, index))
+            let (first_cost, second_cost) = get_cost(index);
+            (
+                first_cost,
+                !self.is_available(index),
+                second_cost,
+                index != route.active,
+                self.rank_endpoint(route, index),
+            )
         });
-        Some(alternatives[position.checked_rem(alternatives.len())?])
+        alternatives.get(position % self.iter_alternatives(id, excluded).count().max(1)).copied()
     }
 
     pub fn iter_available(&self, route: RouteId) -> impl Iterator<Item = EndpointIndex> {
@@ -389,7 +412,10 @@ impl Routes {
         self.record_height(endpoint, height, now);
         let was_available = self.is_available(endpoint);
         let is_current = height + self.height_spread >= self.best_height;
-        self.endpoints[endpoint].review_suspension(height, self.best_height, is_current, now);
+        let is_peer =
+            |other: &Health| other.suspension.is_none() && other.shares_region(&self.endpoints[endpoint]);
+        let has_peer = !was_available && self.endpoints.iter().any(is_peer);
+        self.endpoints[endpoint].review_suspension(height, self.best_height, is_current, has_peer, now);
         let can_replace = |active: &Health| !was_available || height >= active.height;
         self.select_active_endpoints(|index, active| index == endpoint && can_replace(active), now);
     }
@@ -401,7 +427,7 @@ impl Routes {
         self.select_active_endpoints(|_, _| false, now);
     }
 
-    /// A route keeps its active endpoint until that is suspended, or a preferred one `can_replace` it.
+    /// A route keeps its active endpoint until that is suspended, or a near or preferred one `can_replace` it.
     fn select_active_endpoints(
         &mut self,
         can_replace: impl Fn(EndpointIndex, &Health) -> bool,
@@ -409,16 +435,19 @@ impl Routes {
     ) {
         for index in 0..self.routes.len() {
             let route = &self.routes[index];
-            let mut order = route.order.iter().copied();
+            let order = route.order.iter().copied();
             let best = if self.is_available(route.active) {
-                order.find(|&it| {
+                let is_candidate = |&it: &EndpointIndex| {
                     it == route.active
                         || can_replace(it, &self.endpoints[route.active])
                             && self.is_available(it)
                             && !self.is_region_failing(route, &self.endpoints[it])
-                })
+                };
+                order.filter(is_candidate).min_by_key(|&it| !self.is_near(route, it))
             } else {
-                order.min_by_key(|&it| (self.rank_endpoint(route, it), self.get_fault_time(it)))
+                order.min_by_key(|&it| {
+                    (self.rank_endpoint(route, it), self.get_fault_time(it), !self.is_near(route, it))
+                })
             };
             if let Some(best) = best.filter(|&best| best != route.active) {
                 let route = &mut self.routes[index];

@@ -178,6 +178,14 @@ impl Routes {
                 && !health.is_penalized(now);
             let interval = match health.suspension {
                 _ if is_urgent => urgent_interval,
+                Some(suspension)
+                    if may_return
+                        && suspension.fault.is_silence()
+                        && !health.is_about_to_return()
+                        && health.is_answering() =>
+                {
+                    REFRESH_INTERVAL / 4
+                }
                 Some(suspension) if suspension.has_recovered => REFRESH_INTERVAL / 2,
                 _ => REFRESH_INTERVAL,
             };

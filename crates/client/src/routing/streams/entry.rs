@@ -5,7 +5,7 @@ use jonquil_types::{MonotonicTime, Now, Priority, Timestamp, Transaction};
 
 use super::StreamKey;
 use crate::ClientError;
-use crate::routing::{Fault, RouteId};
+use crate::routing::{EndpointIndex, Fault, RouteId};
 
 /// The `valid_from` and the sequence of an entry, which order its stream.
 pub(super) type Position = (Timestamp, u64);
@@ -69,9 +69,12 @@ pub(super) enum Cause {
 pub(super) struct SendHistory {
     /// Sends that were not refused.
     pub send_count: usize,
-    /// Sends for overdue checks.
-    pub copy_count: u32,
-    /// Sends for fee checks and behind an invalid removal, which `max_send_count` does not limit.
+    /// The endpoint of each send for an overdue check.
+    pub copy_endpoints: Vec<EndpointIndex>,
+    /// The time of the last of those.
+    pub copied_at: MonotonicTime,
+    pub loss: Option<Box<Loss>>,
+    /// Sends for fee checks, after a reported loss and behind an invalid removal, which `max_send_count` does not limit.
     pub fee_check_count: usize,
     /// Unanswered calls that carry the transaction, those of superseded attempts included.
     pub open_call_count: u32,
@@ -80,8 +83,19 @@ pub(super) struct SendHistory {
     pub accepted_at: Option<MonotonicTime>,
     /// Refusals by working nodes.
     pub refusal_count: usize,
+    /// The endpoints that a failover of this transaction has no reason to return to.
+    pub refusers: Vec<EndpointIndex>,
+    /// How many of `refusers` are working nodes.
+    pub verdict_endpoint_count: usize,
     /// The most informative error so far.
     pub error: Option<Box<ClientError>>,
+}
+
+/// The claim of a node that it had not heard of an overdue transaction.
+pub(super) struct Loss {
+    /// The endpoint that has accepted the transaction, and then each that has made this claim.
+    pub endpoints: Vec<EndpointIndex>,
+    pub reported_at: MonotonicTime,
 }
 
 fn is_removal(transaction: &Transaction) -> bool {
@@ -110,6 +124,13 @@ impl SendHistory {
     /// Whether every node that got the transaction has answered with a refusal.
     pub fn is_unaccepted(&self) -> bool {
         !self.may_be_pending && self.open_call_count == 0
+    }
+
+    pub fn record_refuser(&mut self, endpoint: EndpointIndex, is_verdict: bool) {
+        if !self.refusers.contains(&endpoint) {
+            self.refusers.push(endpoint);
+            self.verdict_endpoint_count += usize::from(is_verdict);
+        }
     }
 
     /// The answer of a working node replaces that of a faulty one.

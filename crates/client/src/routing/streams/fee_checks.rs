@@ -5,9 +5,9 @@ use std::time::Duration;
 use jonquil_types::{Backoff, MonotonicTime, TransactionId};
 
 use super::entry::{Cause, Entry, Refusal, State};
-use super::{Attempt, StreamKey, Streams};
+use super::{StreamKey, Streams};
 use crate::routing::routes::Routes;
-use crate::routing::{Call, CallPurpose, TICK_INTERVAL};
+use crate::routing::{CallPurpose, TICK_INTERVAL};
 use crate::session::Session;
 
 /// The first resend makes a node read the balances, and the next one gets its verdict.
@@ -81,24 +81,13 @@ impl<C> Streams<C> {
         let entries =
             std::iter::once(first).chain(self.iter_predecessors(last_removal.unwrap_or(removal)).skip(1));
         let pending = entries.take_while(|entry| entry.state == State::Pending).take(MAX_FEE_CHECK_COUNT);
-        let attempts =
-            Vec::from_iter(pending.map(|it| Attempt::new(it.transaction.get_id(), it.attempt_number)));
+        let ids = Vec::from_iter(pending.map(|it| it.transaction.get_id()));
         let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
         let endpoint = stream.endpoint;
         stream.next_fee_check_at = now + stream.fee_check_delay.record_failure();
         stream.sends_predecessors |= follows_other_router;
         self.timers.set_timer(id, stream.next_fee_check_at);
-        if attempts.is_empty() {
-            return;
-        }
-        let mut call = self.fee_checks.remove(&endpoint).unwrap_or_else(|| Call::new(endpoint));
-        for attempt in attempts {
-            if call.has_space() {
-                self.add_to_call(attempt, &mut call, now);
-                self.get_entry(attempt.id).history.fee_check_count += 1;
-            }
-        }
-        self.fee_checks.insert(endpoint, Call { purpose: CallPurpose::FeeCheck, ..call });
+        self.queue_copies(ids, endpoint, CallPurpose::FeeCheck, now);
     }
 
     /// Call it when a fee check finds that the endpoint has lost `id`. The transactions of that check keep their attempts, because
@@ -113,10 +102,6 @@ impl<C> Streams<C> {
             self.queue_entry(id, now);
         }
         self.prioritize_stream(key, now);
-    }
-
-    pub fn take_fee_checks(&mut self) -> impl Iterator<Item = Call> + use<C> {
-        std::mem::take(&mut self.fee_checks).into_values()
     }
 
     /// Passes the first transactions of the stream `key`, except removals, if they have become invalid after their acceptance, and an accepted

@@ -6,6 +6,7 @@
 mod abandonment;
 mod block_time;
 mod blocking;
+mod copies;
 mod entry;
 mod fee_checks;
 mod refusals;
@@ -30,7 +31,7 @@ pub(super) use self::sending::{Attempt, CallItem};
 use self::timers::Timers;
 use super::outbox::{FlushTimes, Outbox};
 use super::routes::Routes;
-use super::{Action, Call, EndpointIndex, Fault, Resolution, RouteId};
+use super::{Action, Call, CallPurpose, EndpointIndex, Fault, Resolution, RouteId};
 use crate::ClientConfig;
 use crate::session::Session;
 use crate::small_map::SmallMap;
@@ -100,7 +101,8 @@ pub(super) struct Streams<C> {
     waiting_keys: BTreeSet<StreamKey>,
     /// For `check_omissions`.
     watched_ids: Vec<TransactionId>,
-    fee_checks: BTreeMap<EndpointIndex, Call>,
+    copy_calls: BTreeMap<(EndpointIndex, CallPurpose), Call>,
+    losing_endpoints: Vec<EndpointIndex>,
     resolutions: VecDeque<Action<C>>,
     /// Resends during an overload for which no new submission has been refused yet.
     resend_debt: usize,
@@ -190,7 +192,8 @@ impl<C> Streams<C> {
             changed_keys: VecDeque::new(),
             waiting_keys: BTreeSet::new(),
             watched_ids: Vec::new(),
-            fee_checks: BTreeMap::new(),
+            copy_calls: BTreeMap::new(),
+            losing_endpoints: Vec::new(),
             resolutions: VecDeque::new(),
             resend_debt: 0,
             last_number: 0,
@@ -316,7 +319,8 @@ impl<C> Streams<C> {
         routes: &mut Routes,
         now: MonotonicTime,
     ) {
-        let Some(entry) = self.entries.get(&id) else { return };
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let loss = entry.history.loss.take();
         let (key, history) = (entry.get_stream_key(), &entry.history);
         let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
         if let Some(session) = &stream.session {
@@ -332,6 +336,9 @@ impl<C> Streams<C> {
         // Only a third entry can be a removal behind an omitted one.
         let may_block_removal = stream.ids.len() > 2 && !stream.has_checked_omission;
         self.resolve_entry(id, Resolution::Confirmed(confirmation), routes, now);
+        if let Some(loss) = loss {
+            self.confirm_loss(key, *loss, now);
+        }
         if may_block_removal {
             self.watch_successor(key, submitted_at);
         }

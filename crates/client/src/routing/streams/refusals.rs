@@ -155,7 +155,11 @@ impl<C> Streams<C> {
     pub(super) fn select_failover_endpoint(&self, entry: &Entry, routes: &Routes) -> Option<EndpointIndex> {
         let stream = &self.streams[&entry.get_stream_key()];
         let is_tried = |index| index == stream.endpoint || stream.tried.contains(&index);
-        routes.select_successor(entry.route, is_tried).or_else(|| {
+        // The stream may have left an endpoint for another transaction. One that collects blocking verdicts must move on.
+        let can_return = !stream.session.as_ref().is_some_and(|it| it.is_blocked_by_refused_removal());
+        let has_refused = |index| !can_return || entry.history.refusers.contains(&index);
+        let successor = routes.select_successor(entry.route, is_tried);
+        successor.or_else(|| routes.select_successor(entry.route, has_refused)).or_else(|| {
             let has_only_faults = entry.history.refusal_count == 0 && !routes.is_available(stream.endpoint);
             let submitted_at = entry.submitted_at.monotonic;
             has_only_faults.then(|| routes.select_last_resort(entry.route, stream.endpoint, submitted_at))?

@@ -93,6 +93,10 @@ impl<C> Streams<C> {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
         let (is_copy, mut refused_route) = (call.purpose != CallPurpose::Submission, None);
+        let is_foreign_copy = match call.purpose {
+            CallPurpose::OverdueCheck(acceptor) => acceptor != call.endpoint,
+            purpose => purpose == CallPurpose::Spread,
+        };
         let (mut has_progress, answers) = (false, self.collect_answers(&call, &replies));
         for (item, reply) in call.items.into_iter().zip(replies) {
             let attempt @ Attempt { id, number, .. } = match item {
@@ -103,7 +107,9 @@ impl<C> Streams<C> {
                 },
                 CallItem::Skip => continue,
                 CallItem::Predecessor(session, transaction, floor) => {
-                    has_progress |= record_predecessor_reply(&session, &transaction, floor, reply);
+                    if !(is_foreign_copy && matches!(reply, Reply::Failed(_))) {
+                        has_progress |= record_predecessor_reply(&session, &transaction, floor, reply);
+                    }
                     continue;
                 }
             };
@@ -113,8 +119,12 @@ impl<C> Streams<C> {
             };
             entry.history.open_call_count -= 1;
             let expected_state = if is_copy { State::Pending } else { State::Sent };
-            let (key, is_current) =
-                (entry.get_stream_key(), entry.attempt_number == number && entry.state == expected_state);
+            let (key, is_current) = (
+                entry.get_stream_key(),
+                entry.attempt_number == number
+                    && entry.state == expected_state
+                    && call.purpose != CallPurpose::Spread,
+            );
             let is_uncommitted = match &reply {
                 Reply::Failed(error) => get_cause(error) == Cause::MissingPredecessor,
                 reply => matches!(reply, Reply::Pending { .. }),
@@ -130,20 +140,24 @@ impl<C> Streams<C> {
                         self.reset_send_counts(key);
                         self.resend_unchecked_successors(id, now);
                     } else if was_lost && is_copy {
-                        self.reset_send_counts(key);
-                        self.move_stream(key, call.endpoint, now);
-                        // This endpoint may drop the stream too, so its overdue check must precede the return.
-                        self.get_stream(key).moved_at = now + self.config.resend_timeout;
+                        self.handle_reported_loss(id, call.endpoint, now);
                     } else if was_lost {
                         self.resend_successors(id, now);
+                    } else if is_current
+                        && is_foreign_copy
+                        && routes.is_preferred(key.0, call.endpoint, self.streams[&key].endpoint)
+                    {
+                        // It may have accepted this one itself, before a false report of a loss moved the stream.
+                        self.spread_stream(id, call.endpoint, now);
                     }
                 }
                 Reply::Failed(error) => {
                     if is_capacity_refusal(&error) && refused_route.replace(key.0) != Some(key.0) {
                         self.record_saturation(call.endpoint, key.0, routes, now);
                     }
-                    let is_decisive = is_current && (!is_copy || self.is_copy_refusal_decisive(id, &error));
-                    self.handle_failure(attempt, is_decisive, error, routes, now);
+                    let is_decisive = is_current
+                        && (!is_copy || self.judge_copy_refusal(id, call.endpoint, &error, routes, now));
+                    self.handle_failure(attempt, call.endpoint, is_decisive, error, routes, now);
                 }
             }
             if is_current && is_copy && is_uncommitted {
@@ -175,7 +189,7 @@ impl<C> Streams<C> {
 
     /// Call it when a copy has found a loss in the stream `key`. Endpoints that drop its transactions could otherwise use up
     /// `max_send_count` before an honest one gets them. The intervals of the checks limit the rate of these resends.
-    fn reset_send_counts(&mut self, key: StreamKey) {
+    pub(super) fn reset_send_counts(&mut self, key: StreamKey) {
         for id in self.streams[&key].ids.values() {
             let history = &mut self.entries.get_mut(id).expect("the transaction is unresolved").history;
             // The refusal of an open call subtracts its send.
@@ -192,16 +206,6 @@ impl<C> Streams<C> {
         };
         for id in Vec::from_iter(later_ids.map(|(_, id)| *id).take_while(is_dropped)) {
             self.queue_entry(id, now);
-        }
-    }
-
-    /// Whether the refusal of a copy suggests that the overdue transaction `id` will not execute as it is.
-    fn is_copy_refusal_decisive(&self, id: TransactionId, error: &ClientError) -> bool {
-        match get_cause(error) {
-            Cause::Invalid => true,
-            // Otherwise the copy of the predecessor gets the answer.
-            Cause::MissingPredecessor => self.iter_predecessors(&self.entries[&id]).next().is_none(),
-            Cause::Unavailable => false,
         }
     }
 
@@ -228,6 +232,7 @@ impl<C> Streams<C> {
     fn handle_failure(
         &mut self,
         attempt: Attempt,
+        endpoint: EndpointIndex,
         is_decisive: bool,
         error: ClientError,
         routes: &mut Routes,
@@ -241,7 +246,7 @@ impl<C> Streams<C> {
             let state = if cause == Cause::MissingPredecessor && attempt.is_pipelined {
                 State::Blocked
             } else {
-                State::Refused(self.record_refusal(attempt, &error, routes, now))
+                State::Refused(self.record_refusal(attempt, endpoint, &error, routes, now))
             };
             self.set_state(id, state);
             if self.entries[&id].is_overdue_removal(now) {
@@ -263,6 +268,7 @@ impl<C> Streams<C> {
     fn record_refusal(
         &mut self,
         attempt: Attempt,
+        endpoint: EndpointIndex,
         error: &ClientError,
         routes: &Routes,
         now: MonotonicTime,
@@ -277,8 +283,10 @@ impl<C> Streams<C> {
                 && get_cause(earlier) == Cause::MissingPredecessor
         };
         if history.error.take_if(is_outdated).is_some() {
-            history.refusal_count = 0;
+            (history.refusal_count, history.verdict_endpoint_count) = (0, 0);
+            history.refusers.clear();
         }
+        history.record_refuser(endpoint, is_verdict);
         history.refusal_count += usize::from(is_verdict);
         let entry = &self.entries[&attempt.id];
         let session = self.get_session(entry).filter(|_| is_verdict);
@@ -295,10 +303,8 @@ impl<C> Streams<C> {
         let is_shed = is_capacity_refusal(error)
             && routes.is_overloaded(entry.route, now)
             && !entry.is_priority_removal();
-        // The first endpoint that lacks a predecessor gets a second send, so two of the refusals are its own.
-        let repeat_count = usize::from(cause == Cause::MissingPredecessor);
         let can_fail_over = !is_shed
-            && entry.history.refusal_count.saturating_sub(repeat_count) < self.config.max_refusal_count
+            && entry.history.verdict_endpoint_count < self.config.max_refusal_count
             && self.can_send(entry)
             && self.select_failover_endpoint(entry, routes).is_some();
         Refusal {

@@ -287,9 +287,10 @@ impl<C> Streams<C> {
     pub fn add_copy(&mut self, attempt: Attempt, call: &mut Call, now: MonotonicTime) {
         let timeout = self.config.resend_timeout;
         let entry = self.get_entry(attempt.id);
-        entry.history.copy_count += 1;
+        entry.history.copy_endpoints.push(call.endpoint);
+        entry.history.copied_at = now;
         let intervals = Backoff::new(timeout, timeout * MAX_COPY_INTERVAL_FACTOR);
-        entry.next_copy_at = now + intervals.compute_delay(entry.history.copy_count);
+        entry.next_copy_at = now + intervals.compute_delay(entry.history.copy_endpoints.len() as u32);
         self.add_to_call(attempt, call, now);
     }
 }
