@@ -38,13 +38,14 @@ Each row is one run of that script on four cores of a busy machine. The times co
 | With books once | 34 (19) | 1,807 | 2 s | 0 |
 | The same, with 9 KB headers | 50 (20) | 1,803 | 1 s | 0 |
 | The same | 27 (19) | 1,675 | 8 s | 367 |
+| With no suspension for the own backlog | 27 (19) | 1,803 | 3 s | 0 |
 
 Certificates come on top, at 300 bytes per read in this load; the client's two watches receive them anyway. During a backlog a read has only 1,200 bytes, because more books are equal.
 The rest is proofs, which grow with the state and the books: 2,700 bytes at fifteen times the order rate, and 2,700 at 40% of the read rate, where fewer books repeat.
 
-With 30% to spare, serving the backlog of a 3 s pause takes 7 s by itself. Only refusing it could be faster, and the window does that only once a read has waited 1.5 s.
+With 30% to spare, serving the backlog of a 3 s pause at the usual size would take 7 s. It is faster because its books repeat.
 
-**Wrong guess:** that priority for probes would keep reads local. In the last row, probes still waited in the socket buffers, so the client failed over and hedged every waiting read: 2.6 calls for each.
+**Wrong guess:** that priority for probes would keep reads local. At 27 Mbit/s, probes still waited in the socket buffers, so the client failed over and hedged every waiting read: 2.6 calls for each.
 An endpoint that keeps answering a backlog is therefore not suspended for a late probe, and its waiting reads are not hedged.
 
 **A validator that falls behind.** One of four, at 5,000 tx/s and 2,000 reads/s; the worst p99 of any second in ms, one run each:
