@@ -32,8 +32,9 @@ pub struct ConnectionOptions {
 
 impl ConnectionOptions {
     /// The names and values that the client library sets.
-    pub const LIBRARY_QUERY: [(&str, &str); 5] =
-        [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS, EARLY_RECEIPTS, CERTIFICATES_ONCE, BOOKS_ONCE];
+    pub const LIBRARY_QUERY: [(&str, &str); 3] = [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS, EARLY_RECEIPTS];
+    /// Those that only a connection sets that stores the headers and the books.
+    pub const DEDUPLICATION_QUERY: [(&str, &str); 2] = [CERTIFICATES_ONCE, BOOKS_ONCE];
     /// The name of the option `read_timeout`.
     pub const READ_TIMEOUT: &str = "readTimeoutMs";
 

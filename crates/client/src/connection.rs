@@ -142,6 +142,7 @@ impl Connection {
         let (request_timeout, mut url) = (config.request_timeout, address.url.clone());
         let call_timeout = purpose.get_call_timeout(request_timeout);
         url.query_pairs_mut()
+            .extend_pairs(ConnectionOptions::DEDUPLICATION_QUERY)
             .append_pair(ConnectionOptions::READ_TIMEOUT, &call_timeout.as_millis().to_string());
         // With a stream of our own, the transport follows no redirect that an untrusted node sends.
         let (sender, receiver) = WsTransportClientBuilder::default()
