@@ -71,3 +71,11 @@ Four validators with six pinned Zen 5 cores each, loopback without delays or bur
 
 So the ratio is about **1**. The peer executes only 149-byte payments, its client verifies nothing, and its relayer and load used about seven of those eight cores, which may have limited it.
 With seven cores, the regions' delays and bursts, Jonquil confirmed all of 210,000 tx/s at 358 / 532, and all of 250,000 at 403 / 758.
+
+## After the budgets of recovery, the split of the pool and the execution pipeline
+
+**Questions that one machine cannot answer.** The simulator has neither CPU time nor TCP, and 32 cores cannot run 400 validators, or 100 under load.
+
+1. Do 400 validators keep committing, and recover after 133 are killed?
+2. Does the busy exchange still collapse at its hot site?
+3. Has the main job become slower, and what does skipping a failed proposer's region gain?
