@@ -79,3 +79,52 @@ With seven cores, the regions' delays and bursts, Jonquil confirmed all of 210,0
 1. Do 400 validators keep committing, and recover after 133 are killed?
 2. Does the busy exchange still collapse at its hot site?
 3. Has the main job become slower, and what does skipping a failed proposer's region gain?
+
+Release builds without LTO, one run each, on shared virtual machines as above. Two groups of machines differed: Zen 4 with IFMA and heavy steal time for ordinary links, and Zen 3 without IFMA for ideal links.
+The builds had the validators' budgets before their review, and the clients' before their testers' fixes.
+
+| | Main job, us-east frozen from 30 to 45 s | The busy exchange | 400 validators, 133 killed at 28 s |
+|---|---|---|---|
+| Cores; links; seconds | 4; ordinary; 55 | 8; ideal; 70 | 2; ideal; 55 |
+| Confirmed | 99.85% | **99.2%** (81% before) | All until the kill, then **about 65%** |
+| p99 of each healthy second | 375 to 467; 594 to 709 in three of 29 | 390 to 800 | 620 to 870; 1,286 in one of 27 |
+| Worst window | Over 1% refused, in us-east | Over 1% refused, at the hot site | Over 1% refused |
+| Failed rounds | 2 (5 before) | 0 | 1, and 9 after the kill |
+| Submission to block time; then to the commit, p50 | 100; 215 | 129; 212 | 229; 367 |
+| **A median block: 50% / 90% / all validators** | | | |
+| Announced | 58 / 118 / 124 | 61 / 118 / 542 | 87 / 132 / 260 |
+| Reconstructed | 70 / 124 / 229 | 76 / 119 / 4,531 | 91 / 141 / 365 |
+| Executed | 82 / 133 / 308 | 100 / 146 / 5,031 | 109 / 168 / 489 |
+| Prevote quorum | 140 / 166 / 202 | 133 / 159 / 4,530 | 217 / 244 / 440 |
+| Committed | 210 / 226 / 343 | 209 / 225 / 5,031 | 330 / 353 / 673 |
+| **Long tail of the commit** | 117 | 4,806 | 320 |
+| Mean waits of the first 90%: announcement; prevotes; precommits | 60; 86; 91 | 59; 65; 68 | 83; 212; 173 |
+| Mean work: reconstruction; prevote; precommit | 3; 5; 4 | 2; 5; 8 | 13; 11; 8 |
+| **Seconds per second, median validator:** all threads | 0.96 | 2.26 | 0.86 |
+| Signatures; `engine`; `pool` | 0.23; 0.08; 0.09 | 0.54; 0.09; 0.16 | 0.20; 0.14; no such thread |
+| `application` (busiest validator); `execution` | 0.08 (0.14); 0.10 | 0.33 (0.54); 0.35 | No such thread; 0.11 |
+| Sending and receiving | 0.29 | 0.39 | 0.31 |
+| In fsync; waiting for a core | 0.13; 0.23 | 0.24; 0.23 | 0.10; 1.03 |
+| Upload in Mbit/s per machine (busiest); disk in MB/s | 79 (159); 10 | 154 (455); 59 | 275 (541); 7 |
+| **The last ones:** correlation of their delay with steal time | 0.46 | 0.69 | 0.73 |
+
+The limit is still 234 / 290. The first and last columns include their faults, during which each quorum needs the most distant validators.
+
+1. **400 validators no longer stall on ideal links, but do not serve the load at an exact quorum.** Each step then waits for the slowest of 267 validators, on hosts that withhold up to 3.3 cores. Commits took up to 1.3 s, and admission refused a third of the load.
+   **On ordinary links they are unproven.** The first run there confirmed 1%, and 8ed013ae 0.03% on the same machines, with 25 idle blocks in 35 s against 299 in 55 s. The new metrics showed two causes: late relays at the start had
+   raised the relay count, so that an idle validator sent 4.8 MB/s, and the budget counted pulls but not their replies. The simulator had shown neither. The run of the table has both fixes.
+2. **The busy exchange no longer collapses.** The hot client receives at most 1.4 Gbit/s instead of 3.3. Two of the three moves of the hot site gave a p99 of about 2.5 s and refusals, which ended after 6 s, and were ending after 10 s when the run ended.
+   That client then used 6.6 of 8 cores, its host withheld up to 4, and its send lag reached 297 ms. The read p99 was 2,884. The chain was healthy, apart from single validators that trailed by 5 s. The client's CPU time per read is the next limit.
+   Four transactions were refused as `InvalidTransaction`, for a cause that the report does not keep.
+3. **The main job is as before, and a frozen region fails two rounds instead of five.** The other regions' worst second had a p99 of 999. The frozen region's own client got worse: 1,692 transactions were refused or expired, against 409.
+   28% of the slowest 1% were at one standby, and 12% at a validator that had just resumed.
+
+### On one machine
+
+32 AMD EPYC cores, three alternating runs of 8ed013ae and 105cc660, which lacks the validators' budgets.
+
+| | 8ed013ae | 105cc660 |
+|---|---|---|
+| 16 validators, 20,000 tx/s, 15 s: p50; p99 | 266 to 268; 354 | 266 to 268; 354 to 358 |
+| Cores; peak RSS in MB | 0.89 to 0.94; 372 to 385 | 0.94 to 0.96; **541 to 548** |
+| Four validators on two cores each, 12 s: p50; p99; cores | 276 to 281; 420 to 422; 0.65 to 0.74 | 279; 420 to 424; 0.70 to 0.72 |

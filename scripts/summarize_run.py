@@ -50,9 +50,9 @@ def print_requests(directory: Path, name: str) -> None:
         "commit_gap",
         "propose_to_commit",
     ]
-    figures = {key: report[f"{key}_ms"] for key in keys} | {
-        it["stage"]: it["duration_ms"] for it in report["stage_trace"]["stages"]
-    }
+    # A run that confirms almost nothing has no trace.
+    stages = report["stage_trace"]["stages"] if report["stage_trace"] else []
+    figures = {key: report[f"{key}_ms"] for key in keys} | {it["stage"]: it["duration_ms"] for it in stages}
     print("p50/p99/max:", *(f"{key} {it['p50']}/{it['p99']}/{it['max']};" for key, it in figures.items()))
     print("per second:", json.dumps(report["per_second"][0]) if "--verbose" in sys.argv else "")
     for second, row in enumerate(report["per_second"]):
