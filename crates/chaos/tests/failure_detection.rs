@@ -1,18 +1,13 @@
 //! What the failures of honest validators and links cost, on virtual time and with the default configuration.
 
-use clap::Parser;
-use jonquil_chaos::simulator::{LatencyReport, MeasureArguments, measure_latency};
+mod support;
 
-#[derive(Parser)]
-#[command(args_override_self = true)]
-struct Command {
-    #[command(flatten)]
-    arguments: MeasureArguments,
-}
+use jonquil_chaos::simulator::LatencyReport;
+
+use self::support::measure_options;
 
 fn measure_run(options: &str) -> LatencyReport {
-    let line = format!("measure --validators 16 --seconds 30 --warm-up-seconds 16 --rate 100 {options}");
-    measure_latency(&Command::parse_from(line.split_whitespace()).arguments).unwrap()
+    measure_options(&format!("--validators 16 --seconds 30 --warm-up-seconds 16 --rate 100 {options}"))
 }
 
 /// The whole propose timeout would make the gap at least 480 ms.

@@ -23,6 +23,8 @@ use crate::region_route::{RouteSearch, arrange_turns, update_region_route};
 const RUN_WINDOW_PERCENT: usize = 42;
 /// Before rules version 5, every run has this length.
 const MIN_RUN_LENGTH: usize = 2;
+/// Skipping a smaller region saves at most one round, and its turns count no complaint for several rotations of a small set.
+const MIN_SKIPPED_REGION_SIZE: usize = 3;
 /// Substitutes come from a pool only while each of them gets at most this many turns per rotation on average.
 const MAX_TURNS_PER_SUBSTITUTE: usize = 3;
 /// Consecutive certificates, beyond `count_byzantine_turns`, that must lack a validator before it is skipped.
@@ -86,11 +88,13 @@ pub struct Schedule {
     is_skipped: Vec<bool>,
     /// False in the turn of a skipped validator. Its substitute would otherwise have two votes per rotation on that skip.
     counts_complaints: bool,
+    /// False in the turn of a skipped region, so that the turns which a deliberate failure moves get nobody skipped.
+    counts_absences: bool,
     thresholds: Thresholds,
 }
 
 /// Returns the most consecutive `turns` that Byzantine regions can hold: those of one run, or of adjacent regions
-/// with at most `fault_tolerance` members in total. A failed round moves no other validator's turn, so it cannot add to them.
+/// with at most `fault_tolerance` members in total. The turns that a failed round moves count no absence.
 fn count_byzantine_turns(
     turns: &[(usize, usize)],
     regions: &[Vec<ValidatorIndex>],
@@ -192,10 +196,18 @@ impl Rotation {
     }
 
     /// Returns the height of the last failed round of `entry`, if an absence since then cannot show at `height` yet.
-    fn find_recent_failure(&self, height: Height, entry: &ReputationEntry) -> Option<Height> {
+    /// Up to `uncounted_turns` blocks since then count no absence.
+    fn find_recent_failure(
+        &self,
+        height: Height,
+        entry: &ReputationEntry,
+        uncounted_turns: usize,
+    ) -> Option<Height> {
         let Thresholds { absence_count, suspension_heights, .. } = self.thresholds;
         // The certificate of a height is included a window later, and is read after another.
-        let recent_heights = height - (2 * self.height_window as u64 + u64::from(absence_count))..height;
+        let recent_heights = height
+            - (2 * self.height_window as u64 + u64::from(absence_count) + uncounted_turns as u64)
+            ..height;
         // The count before the last failure has determined the suspension. At the limit, there are two such counts.
         let max_count = entry.failure_count.checked_sub((entry.failure_count < MAX_FAILURE_COUNT).into())?;
         (entry.failure_count - 1..=max_count)
@@ -207,7 +219,7 @@ impl Rotation {
     fn rank_outage(&self, height: Height, entry: &ReputationEntry) -> (Option<Height>, bool) {
         let margin = if entry.suspended_until >= height { 0 } else { LONG_ABSENCE_MARGIN };
         (
-            self.find_recent_failure(height, entry),
+            self.find_recent_failure(height, entry, 0),
             entry.absence_count >= self.thresholds.absence_count + margin,
         )
     }
@@ -237,6 +249,30 @@ impl Rotation {
         is_skipped
     }
 
+    /// Returns whether each region is skipped, from rules version 7. A failed proposer may be the first of a whole region,
+    /// whose absence shows only two windows later. The latest failures come first, up to `f` validators in all.
+    fn mark_skipped_regions(&self, height: Height, reputation: &[ReputationEntry]) -> Vec<bool> {
+        let find_failure = |entry: &ReputationEntry| {
+            let failed_at = self.find_recent_failure(height, entry, self.run_length)?;
+            Some((
+                Reverse(failed_at),
+                self.regions.iter().position(|members| members.contains(&entry.validator))?,
+            ))
+        };
+        let entries = reputation.iter().filter(|_| self.rules_version >= RulesVersion::V7);
+        let (mut is_skipped, mut member_count) = (vec![false; self.regions.len()], 0);
+        for (_, region) in BTreeSet::from_iter(entries.filter_map(find_failure)) {
+            let size = self.regions[region].len();
+            if !is_skipped[region]
+                && size >= MIN_SKIPPED_REGION_SIZE
+                && member_count + size <= self.fault_tolerance
+            {
+                (is_skipped[region], member_count) = (true, member_count + size);
+            }
+        }
+        is_skipped
+    }
+
     /// `reputation` is that of the block one window below `height`, and is empty if that is not in the epoch. After a
     /// parent with rules version 6, it has passed through `replace_suspensions`.
     pub fn build_schedule(&self, height: Height, reputation: &[ReputationEntry]) -> Schedule {
@@ -246,7 +282,8 @@ impl Rotation {
         let mut turns: Vec<_> = (0..count)
             .map(|distance| (turn + count - (self.height_window + distance) % count) % count)
             .collect();
-        turns.retain(|turn| !is_skipped[order[*turn].to_usize()]);
+        let is_region_skipped = self.mark_skipped_regions(height, reputation);
+        turns.retain(|turn| !is_skipped[order[*turn].to_usize()] && !is_region_skipped[self.turns[*turn]]);
         let own_index = turns.iter().position(|eligible| *eligible == turn);
         let index = own_index.unwrap_or_else(|| self.choose_substitute(height, self.turns[turn], &turns));
         turns[..=index].rotate_right(1);
@@ -265,6 +302,7 @@ impl Rotation {
             early_proposers,
             is_skipped,
             counts_complaints,
+            counts_absences: !is_region_skipped[self.turns[turn]],
             thresholds: self.thresholds,
         }
     }
@@ -281,7 +319,7 @@ impl Rotation {
             (turn_count <= MAX_TURNS_PER_SUBSTITUTE * indexes.len()).then_some(indexes)
         };
         let pool = [1, self.regions.len().div_ceil(2), self.regions.len()].into_iter().find_map(list_pool);
-        let indexes = pool.expect("less than a third of all validators are skipped");
+        let indexes = pool.expect("at most `2 f` validators are skipped");
         indexes[(self.derive_number("substitute", (height.0, 0)) % indexes.len() as u64) as usize]
     }
 }
@@ -370,7 +408,7 @@ pub fn update_reputation(
         for entry in &mut entries {
             let is_present = signers.next_if_eq(&entry.validator).is_some();
             entry.absence_count = match entry.absence_count {
-                count if !is_present => count.saturating_add(1),
+                count if !is_present => count.saturating_add(schedule.counts_absences.into()),
                 count if count >= schedule.thresholds.absence_count + LONG_ABSENCE_MARGIN => count / 2,
                 _ => 0,
             };

@@ -398,6 +398,15 @@ impl RoundMachine {
         self.tally.count_ballots(self.round, ballot)
     }
 
+    pub fn find_vote(&self, round: Round, kind: VoteKind, signer: ValidatorIndex) -> Option<SignedVote> {
+        self.tally.find_vote(round, kind, signer)
+    }
+
+    /// Whether `round` has a prevote quorum for a block or for nil.
+    pub fn has_prevote_quorum(&self, round: Round) -> bool {
+        self.prevote_quorums.contains_key(&round)
+    }
+
     pub fn has_vote(&self, signer: ValidatorIndex, kind: VoteKind) -> bool {
         self.tally.find_vote(self.round, kind, signer).is_some()
     }

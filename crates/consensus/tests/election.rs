@@ -200,16 +200,87 @@ fn failed_round_goes_to_a_recent_proposer_whose_turn_the_records_cover() {
     }
 }
 
-/// The thresholds count consecutive turns, so Byzantine proposers must gain none by failing their own rounds.
+/// The thresholds count consecutive turns, so Byzantine proposers must gain none that count by failing their own rounds.
 #[test]
-fn failed_rounds_move_no_turn() {
+fn turns_that_failed_rounds_move_count_no_absence_and_no_complaint() {
     let validators = build_validators(100);
     let healthy = run_chain(&validators, 99, |_, _| true, |_, _| true);
     let is_proposing = |height, validator: ValidatorIndex| height < Height(20) || validator.0 % 3 != 1;
     let faulty = run_chain(&validators, 99, |_, _| true, is_proposing);
     assert!(faulty.iter().filter(|(_, round)| *round > Round(0)).count() > 20);
+    let (empty_certificate, mut moved_count) = (build_certificate(std::iter::empty()), 0);
     for ((expected, _), (schedule, _)) in healthy.iter().zip(&faulty) {
-        assert_eq!(schedule.get_proposer(Round(0)), expected.get_proposer(Round(0)));
+        if schedule.get_proposer(Round(0)) != expected.get_proposer(Round(0)) {
+            moved_count += 1;
+            assert_eq!(update_reputation(&[], schedule, Round(0), Some(&empty_certificate), |_| true), []);
+        }
+    }
+    assert!(moved_count > 0);
+}
+
+#[test]
+fn failed_round_skips_its_region_only_from_version_7() {
+    let count_regions = |validator_count: usize, version| {
+        let validators = build_validators(validator_count);
+        let rotation = Rotation::with_rules(&validators, MAX_HEIGHT_WINDOW, version, &[]);
+        let schedule = rotation.build_schedule(Height(100), &[]);
+        let reputation = update_reputation(&[], &schedule, Round(1), None, |_| false);
+        let proposers = (101..125)
+            .map(|height| rotation.build_schedule(Height(height), &reputation).get_proposer(Round(0)));
+        BTreeSet::from_iter(proposers.map(|proposer| &validators.as_slice()[proposer.to_usize()].region))
+            .len()
+    };
+    assert_eq!([RulesVersion::V6, RulesVersion::V7].map(|version| count_regions(100, version)), [4, 3]);
+}
+
+/// Each Byzantine proposer fails whenever it has a turn, and so takes the next turns of its whole region.
+#[test]
+fn deliberate_failures_take_a_shrinking_share_of_the_turns_of_a_region() {
+    let is_honest = |validator: ValidatorIndex| validator.0 >= 24;
+    let heights = run_chain_with_complaints(
+        &build_validators(100),
+        MAX_HEIGHT_WINDOW,
+        20_000,
+        |_, _| true,
+        |_, validator| is_honest(validator),
+        |_, _, _| false,
+    );
+    let turn_counts =
+        Vec::from_iter(heights.chunks(2500).map(|period| {
+            period.iter().filter(|(schedule, _)| schedule.get_proposer(Round(0)).0 == 24).count()
+        }));
+    assert!(
+        turn_counts.iter().all(|count| *count >= 12) && turn_counts.iter().sum::<usize>() >= 160,
+        "{turn_counts:?} of 25 each"
+    );
+}
+
+#[test]
+fn region_skips_leave_an_honest_proposer_in_sets_of_any_size_and_layout() {
+    // Each string lists the sizes of the regions.
+    for sizes in ["1", "2", "11", "3", "111", "4", "31", "221", "222", "7", "511", "322", "2221", "9331"] {
+        let regions =
+            sizes.bytes().enumerate().flat_map(|(region, size)| vec![region; usize::from(size - b'0')]);
+        let mut members = build_validators(regions.clone().count()).as_slice().to_vec();
+        members
+            .iter_mut()
+            .zip(regions)
+            .for_each(|(member, region)| member.region = format!("region-{region}"));
+        let validators = ValidatorSet::try_from(members).unwrap();
+        let (count, fault_tolerance) = (validators.get_count(), validators.get_fault_tolerance());
+        for first_index in 0..count {
+            let is_up = |_, validator: ValidatorIndex| {
+                (validator.to_usize() + first_index) % count >= fault_tolerance
+            };
+            let heights =
+                run_chain_with_complaints(&validators, MAX_HEIGHT_WINDOW, 300, is_up, is_up, |_, _, _| false);
+            let failed_round_count: u32 = heights.iter().map(|(_, round)| round.0).sum();
+            assert!(
+                failed_round_count as usize <= fault_tolerance,
+                "{failed_round_count} failed rounds with {sizes}"
+            );
+            assert_eq!(collect_proposers(&heights[200..]).len(), count - fault_tolerance, "{sizes}");
+        }
     }
 }
 
@@ -358,15 +429,12 @@ proptest! {
 }
 
 #[test]
-fn dead_region_fails_the_rounds_of_at_most_one_run() {
+fn dead_region_fails_one_round() {
     let validators = build_validators(100);
     for onset in (1..=100).map(Height) {
         let is_up = |height, validator: ValidatorIndex| height < onset || validator.0 >= 25;
         let chain = run_chain(&validators, 300, is_up, is_up);
         let failed_round_count: u32 = chain.iter().map(|(_, round)| round.0).sum();
-        assert!(
-            failed_round_count as usize <= RUN_LENGTH,
-            "{failed_round_count} failed rounds after height {onset}"
-        );
+        assert!(failed_round_count <= 1, "{failed_round_count} failed rounds after height {onset}");
     }
 }

@@ -120,10 +120,10 @@ impl BlockBudget {
         }
     }
 
-    /// A second failed round suggests that the estimate is too high, and each further one halves it.
+    /// Each failed round halves the limit: its backlog would fill the block, whose announcement then fails the next round.
     pub(crate) fn get_work_limit(&self, failed_round_count: Round) -> u64 {
         let limit = (self.capacity * self.time_limit.as_secs_f64()) as u32;
-        u64::from(limit.unbounded_shr((failed_round_count - 1).0)).max(MIN_WORK_LIMIT)
+        u64::from(limit.unbounded_shr(failed_round_count.0)).max(MIN_WORK_LIMIT)
     }
 
     fn get_justified_rate(&self, now: MonotonicTime) -> f64 {
@@ -176,7 +176,7 @@ mod tests {
             run_block(&mut budget, 10, 1000);
         }
         let limits = [0, 1, 2, 3, u32::MAX].map(|round| budget.get_work_limit(Round(round)));
-        assert_eq!(limits, [160_000, 160_000, 80_000, 40_000, MIN_WORK_LIMIT]);
+        assert_eq!(limits, [160_000, 80_000, 40_000, 20_000, MIN_WORK_LIMIT]);
         (0..SAMPLE_COUNT).for_each(|_| run_block(&mut budget, 40_000, 2000));
         let get_idle_rate =
             |budget: &BlockBudget| budget.get_admission_rate(budget.updated_at + Duration::from_secs(10));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use jonquil_types::{
     Certificate, ChangeProof, Committee, Epoch, Genesis, Header, Height, MonotonicTime, Now, PublicKey,
-    Topology, ValidatorHistory, ValidatorIndex, compute_height_window,
+    RecoveryBudget, Topology, ValidatorHistory, ValidatorIndex, compute_height_window, count_packets,
 };
 
 use crate::engine::ReportedState;
@@ -40,6 +40,7 @@ pub(crate) struct Context {
     pub(crate) peers: Peers,
     pub(crate) link_delays: LinkDelays,
     pub(crate) metrics: EngineMetrics,
+    pub(crate) recovery_budget: RecoveryBudget,
     pub(crate) actions: Vec<Action>,
     /// What the ingress is told after the present event.
     pub(crate) commands: Vec<Command>,
@@ -95,6 +96,7 @@ impl Context {
             peers: build_peers(&peer_table, height_window),
             link_delays: LinkDelays::new(topology.clone(), peer_table.get_own_index()),
             metrics: EngineMetrics::default(),
+            recovery_budget: RecoveryBudget::for_consensus(),
             checkpoint_height: Height(0),
             is_shedding: false,
             gossip_gap_ends_at: MonotonicTime(0),
@@ -145,6 +147,20 @@ impl Context {
     /// Returns an index in the topology. A node outside the set never calls the components that take it.
     pub(crate) fn get_topology_index(&self) -> ValidatorIndex {
         if self.is_validator() { self.get_own_index() } else { ValidatorIndex(0) }
+    }
+
+    /// Returns the other members of the own group, or none for a node outside the set.
+    pub(crate) fn list_group_peers(&self) -> Vec<ValidatorIndex> {
+        let group = if self.is_validator() { self.topology.get_group(self.get_own_index()) } else { &[] };
+        group.iter().copied().filter(|member| *member != self.get_own_index()).collect()
+    }
+
+    pub(crate) fn is_group_peer(&self, peer: ValidatorIndex) -> bool {
+        let own_index = self.get_own_index();
+        peer != own_index
+            && self.is_validator()
+            && self.peer_table.is_validator(peer)
+            && self.topology.is_same_group(peer, own_index)
     }
 
     /// Returns a secret that differs by start and by epoch.
@@ -255,11 +271,29 @@ impl Context {
         self.send_message(to, message);
     }
 
-    /// Runs on each tick.
+    /// Charges `message` and a reply of `reply_bytes` from each connected recipient to the `recovery_budget`.
+    pub(crate) fn send_recovery_message(
+        &mut self,
+        mut to: Vec<ValidatorIndex>,
+        message: Message,
+        reply_bytes: usize,
+    ) {
+        to.retain(|peer| self.peers.is_connected(*peer));
+        let byte_count = borsh::object_length(&message).expect("counting the bytes of a message cannot fail");
+        let packet_count = to.len() * (count_packets(byte_count) + count_packets(reply_bytes));
+        self.recovery_budget.spend_packets(packet_count, self.now.monotonic);
+        self.send_message(to, message);
+    }
+
+    /// Runs on each tick. The first probe is routine, and the others go to peers that have returned. They and their
+    /// replies take at most a quarter of the available budget.
     pub(crate) fn send_delay_probes(&mut self) {
         if self.is_validator() && !self.is_shedding {
-            let peers = self.link_delays.start_probes(self.peers.get_reachable(), self.now.monotonic);
-            self.send_message(peers, Message::DelayProbe { sent_at: self.now.monotonic });
+            let now = self.now.monotonic;
+            let extra_count = self.recovery_budget.count_available_packets(now) / 8;
+            let peers = self.link_delays.start_probes(self.peers.get_reachable(), 1 + extra_count, now);
+            self.recovery_budget.spend_packets(2 * peers.len().saturating_sub(1), now);
+            self.send_message(peers, Message::DelayProbe { sent_at: now });
         }
     }
 

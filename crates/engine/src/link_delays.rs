@@ -60,9 +60,14 @@ impl LinkDelays {
         Self { topology, own_index, links, round_trips, reported_round_trips_ms, median_clock_origin: None }
     }
 
-    /// Returns the recipients of a `Message::DelayProbe` with the time `now`: the peers that have become reachable, or
-    /// else the one with the oldest probe. Call it on each tick.
-    pub(crate) fn start_probes(&mut self, reachable: &[bool], now: MonotonicTime) -> Vec<ValidatorIndex> {
+    /// Returns the recipients of a `Message::DelayProbe` with the time `now`: up to `max_count` peers that have become
+    /// reachable, or else the one with the oldest probe. Call it on each tick.
+    pub(crate) fn start_probes(
+        &mut self,
+        reachable: &[bool],
+        max_count: usize,
+        now: MonotonicTime,
+    ) -> Vec<ValidatorIndex> {
         let mut peers = Vec::new();
         for (peer, link) in (0..).map(ValidatorIndex).zip(&mut self.links) {
             if !reachable[peer.to_usize()] {
@@ -73,7 +78,7 @@ impl LinkDelays {
         }
         // Neighbours in this order are in different groups, and differ by prober.
         peers.sort_by_key(|(probed_at, peer)| (*probed_at, (peer.0 + self.own_index.0).reverse_bits()));
-        peers.truncate(peers.partition_point(|(probed_at, _)| probed_at.is_none()).max(1));
+        peers.truncate(peers.partition_point(|(probed_at, _)| probed_at.is_none()).clamp(1, max_count));
         for (_, peer) in &peers {
             let link = &mut self.links[peer.to_usize()];
             // In a small set, the turn of a peer returns before its reply.
@@ -203,7 +208,7 @@ mod tests {
     fn medians_ignore_a_minority_of_false_replies_and_a_wrong_own_clock() {
         let mut delays = build_link_delays();
         let byzantine_peers = Vec::from_iter(delays.topology.get_groups()[1..].iter().map(|group| group[0]));
-        for peer in delays.start_probes(&[true; 12], MonotonicTime(0)) {
+        for peer in delays.start_probes(&[true; 12], 12, MonotonicTime(0)) {
             let (peer_time, reply_time_ms) = match byzantine_peers.contains(&peer) {
                 true => (Timestamp(u64::MAX), 400),
                 false => (read_clocks(30, 0).wall, 60),
@@ -221,10 +226,10 @@ mod tests {
     fn probes_visit_each_reachable_peer_in_turn_and_wait_for_its_reply() {
         let (mut delays, mut reachable) = (build_link_delays(), [true; 12]);
         reachable[5] = false;
-        assert_eq!(delays.start_probes(&reachable, MonotonicTime(0)).len(), 10);
-        assert_eq!(delays.start_probes(&reachable, MonotonicTime(50_000)), []);
+        assert_eq!(delays.start_probes(&reachable, 12, MonotonicTime(0)).len(), 10);
+        assert_eq!(delays.start_probes(&reachable, 12, MonotonicTime(50_000)), []);
         let times = (0..10).map(|tick| MonotonicTime(1_000_000 + tick));
-        let mut peers: Vec<_> = times.flat_map(|time| delays.start_probes(&reachable, time)).collect();
+        let mut peers: Vec<_> = times.flat_map(|time| delays.start_probes(&reachable, 12, time)).collect();
         peers.sort();
         assert_eq!(peers, [1, 2, 3, 4, 6, 7, 8, 9, 10, 11].map(ValidatorIndex));
     }

@@ -9,7 +9,7 @@ use jonquil_state::BlockProof;
 use jonquil_types::{
     BlockMetadata, Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, FrameOrder,
     Hash, Header, HeaderChain, Height, MonotonicTime, Round, SignedChange, SignedProposal, SignedVote,
-    TileHashes, TileId, Timestamp,
+    TileHashes, TileId, Timestamp, ValidatorIndex, VoteKind,
 };
 
 use crate::ReadClaim;
@@ -20,8 +20,8 @@ const PULLED_DIGESTS_PER_ITEM: usize = 16;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// The sender's own votes, a relay's batch, or the newest vote of each validator for a peer in an
-    /// earlier round. Two adjacent votes that conflict are evidence against their signer.
+    /// The sender's own votes, a relay's batch, or the answer to a request.
+    /// Two adjacent votes that conflict are evidence against their signer.
     Votes(Vec<SignedVote>),
     Certificate(Certificate),
     /// The heartbeat of a validator that has sent no vote recently.
@@ -41,7 +41,7 @@ pub enum Message {
     ValidatorChange(Arc<SignedChange>),
     /// The sender is far behind, and counts as unreachable until its next `Status` or new vote.
     CatchingUp,
-    /// No relay of the sender's group has returned the sender's own vote.
+    /// The relays of the sender's group are alive, but have forwarded no vote of a step that has long ended.
     RelayFailure,
     /// Votes of the sender's group, for the receiver to forward to its own.
     GroupVotes(Vec<SignedVote>),
@@ -75,6 +75,25 @@ pub enum Message {
     ProposerHeartbeat,
     /// Two proposals of one signer for the same height, round and parent.
     ProposalEvidence(Box<[SignedProposal; 2]>),
+    /// A certificate from the relay of another group, for the receiver to forward to its own if that lacks it.
+    RelayCertificate(Certificate),
+    /// A `ProposerHeartbeat` for the receiver to forward to its group.
+    RelayHeartbeat,
+    /// The sender has received a `RelayHeartbeat` from this validator.
+    ForwardedHeartbeat(ValidatorIndex),
+    /// Asks for the next votes of these validators, to which the sender has no link.
+    ForwardingRequest(Vec<ValidatorIndex>),
+    VoteRequest(VoteRequest),
+}
+
+/// Asks for the votes of one step that the sender lacks.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct VoteRequest {
+    pub height: Height,
+    pub round: Round,
+    pub kind: VoteKind,
+    /// Bit `i % 8` of byte `i / 8` requests the vote of validator `i`.
+    pub signer_bits: Vec<u8>,
 }
 
 /// An unproven claim about the sender. It only selects the peers to ask for certificates, and reveals a stall.
@@ -247,6 +266,7 @@ impl Message {
     pub(crate) fn get_signed_height(&self) -> Option<Height> {
         match self {
             Self::Certificate(certificate)
+            | Self::RelayCertificate(certificate)
             | Self::SyncResponse(SyncResponse::Block(CertifiedBlock { certificate, .. })) => {
                 Some(certificate.vote.height)
             }
@@ -264,12 +284,19 @@ impl Message {
         match self {
             Self::SyncResponse(SyncResponse::ChangeProofs(_)) => FrameOrder::Barrier,
             Self::Propagation(PropagationMessage::Fragments { .. }) => FrameOrder::Ordered,
+            // It must not overtake a `CatchingUp`.
+            Self::Status(_) => FrameOrder::Replaceable { key: 0, is_ordered: true },
+            Self::ProposerHeartbeat | Self::RelayHeartbeat => {
+                FrameOrder::Replaceable { key: 1, is_ordered: false }
+            }
+            Self::CatchUpRequest(_) => FrameOrder::Replaceable { key: 2, is_ordered: false },
+            Self::VoteRequest(_) => FrameOrder::Replaceable { key: 3, is_ordered: false },
             Self::Votes(_)
             | Self::RelayVote(_)
             | Self::GroupVotes(_)
             | Self::Certificate(_)
-            | Self::CatchUpRequest(_)
-            | Self::ProposerHeartbeat
+            | Self::RelayCertificate(_)
+            | Self::ForwardedHeartbeat(_)
             | Self::Gossip(_)
             | Self::Propagation(_)
             | Self::ReadProbe { .. }

@@ -19,6 +19,8 @@ jonquil_types::define_counters! {
         verification_batches,
         verification_dropped_txs,
         verification_refused_txs,
+        vote_backup_certificates,
+        vote_relay_additions,
         vote_relay_fallbacks,
     }
 }

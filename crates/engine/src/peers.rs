@@ -4,13 +4,17 @@ mod message_gaps;
 
 use std::time::Duration;
 
-use jonquil_types::{Height, MonotonicTime, SignedProposal, SignedVote, TokenBucket, ValidatorIndex};
+use jonquil_types::{Height, MonotonicTime, Round, SignedProposal, SignedVote, TokenBucket, ValidatorIndex};
 
 use self::message_gaps::MessageGaps;
 use crate::Progress;
 
 /// A vote shows which blocks its signer has only for this long, because the signer may lose its disk.
 const VOTE_EVIDENCE_DURATION: Duration = Duration::from_secs(3);
+/// A vote that completes no quorum arrives within this time after that quorum.
+const LATE_VOTE_DELAY: Duration = Duration::from_millis(300);
+/// A vote that arrives this long after the end of a connection was not merely in transit when its signer failed.
+const MAX_TRANSIT_TIME: Duration = Duration::from_secs(1);
 
 /// Admits one request per `interval` on average, with bursts.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,11 +43,16 @@ impl RateLimiter {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Peer {
     is_connected: bool,
+    connection_changed_at: MonotonicTime,
     /// Set by `Message::CatchingUp`.
     is_catching_up: bool,
     /// Set by `Message::Stopping`.
     pub(crate) is_stopping: bool,
     last_heard_at: MonotonicTime,
+    /// Like `last_heard_at`, but includes the proposer heartbeats that a relay claims to have received.
+    proposer_heard_at: MonotonicTime,
+    /// When the first round since `last_heard_at` ended without a vote of the peer.
+    missed_vote_at: Option<MonotonicTime>,
     /// When the peer last became reachable, at the earliest the start of the epoch.
     pub(crate) reachable_since: MonotonicTime,
     /// Since when the peer is known to send the frequent heartbeats of a proposer.
@@ -56,6 +65,7 @@ pub(crate) struct Peer {
     pub(crate) newest_proposals: Vec<SignedProposal>,
     /// Limits the requests that are answered with certificates.
     pub(crate) certificate_limiter: RateLimiter,
+    pub(crate) heartbeat_limiter: RateLimiter,
     pub(crate) sync_limiter: RateLimiter,
     pub(crate) proof_limiter: RateLimiter,
     /// Whether the peer has been sent the last change proofs during the current connection, after an invalid message.
@@ -165,16 +175,36 @@ impl Peers {
     /// at most a window below `certified_height`.
     pub(crate) fn is_voting(&self, index: ValidatorIndex, certified_height: Height) -> bool {
         let peer = self.get_peer(index);
-        let is_recent = |(_, committed): (_, Height)| committed + 2 * self.height_window >= certified_height;
         index == self.own_index
             || self.reachable[index.to_usize()]
                 && !peer.progress.is_halted
-                && peer.voted_at.is_some_and(is_recent)
+                && self.find_recent_vote_time(index, certified_height).is_some()
+    }
+
+    /// Whether `index` is disconnected, but its votes arrive through other validators.
+    pub(crate) fn is_voting_indirectly(&self, index: ValidatorIndex, certified_height: Height) -> bool {
+        let peer = self.get_peer(index);
+        !peer.is_connected
+            && self.find_recent_vote_time(index, certified_height)
+                > Some(peer.connection_changed_at + MAX_TRANSIT_TIME)
+    }
+
+    fn find_recent_vote_time(
+        &self,
+        index: ValidatorIndex,
+        certified_height: Height,
+    ) -> Option<MonotonicTime> {
+        let (time, committed) = self.get_peer(index).voted_at?;
+        (committed + 2 * self.height_window >= certified_height).then_some(time)
     }
 
     /// Returns the time of the last message or change of the connection.
     pub(crate) fn get_last_heard_time(&self, index: ValidatorIndex) -> MonotonicTime {
         self.peers[index.to_usize()].last_heard_at
+    }
+
+    pub(crate) fn get_proposer_heard_time(&self, index: ValidatorIndex) -> MonotonicTime {
+        self.peers[index.to_usize()].proposer_heard_at
     }
 
     /// Covers the current validators.
@@ -227,7 +257,7 @@ impl Peers {
 
     pub(crate) fn set_connected(&mut self, index: ValidatorIndex, is_connected: bool, now: MonotonicTime) {
         let peer = self.get_peer_mut(index);
-        peer.is_connected = is_connected;
+        (peer.is_connected, peer.connection_changed_at) = (is_connected, now);
         // The peer may have restarted from an older disk.
         peer.progress = Progress::default();
         peer.voted_at = None;
@@ -247,13 +277,19 @@ impl Peers {
         self.record_message(index, now);
     }
 
-    pub(crate) fn record_message(&mut self, index: ValidatorIndex, now: MonotonicTime) {
+    pub(crate) fn record_proposer_heartbeat(&mut self, index: ValidatorIndex, now: MonotonicTime) {
         let peer = &mut self.peers[index.to_usize()];
         // The gap of an unreachable peer was a failure.
         if let Some(since) = peer.monitored_since.filter(|_| self.reachable[index.to_usize()]) {
-            self.message_gaps.record_gap(now - since.max(peer.last_heard_at), now);
+            self.message_gaps.record_gap(now - since.max(peer.proposer_heard_at), now);
         }
-        peer.last_heard_at = now;
+        peer.proposer_heard_at = now;
+    }
+
+    pub(crate) fn record_message(&mut self, index: ValidatorIndex, now: MonotonicTime) {
+        self.record_proposer_heartbeat(index, now);
+        let peer = &mut self.peers[index.to_usize()];
+        (peer.last_heard_at, peer.missed_vote_at) = (now, None);
         if !self.reachable[index.to_usize()] {
             peer.reachable_since = now;
         }
@@ -272,10 +308,35 @@ impl Peers {
         self.message_gaps.get_timeout(now)
     }
 
-    pub(crate) fn expire_silent_peers(&mut self, heard_since: MonotonicTime) {
-        for index in 0..self.peers.len() {
-            if index != self.own_index.to_usize() && self.peers[index].last_heard_at < heard_since {
-                self.set_reachable(index, false);
+    /// Records that `round` of `height` has ended, in which each live validator should have voted.
+    pub(crate) fn record_missed_votes(&mut self, height: Height, round: Round, now: MonotonicTime) {
+        for peer in &mut self.peers[..self.validator_count] {
+            if !peer.newest_votes.iter().rev().any(|it| it.vote.height >= height && it.vote.round >= round) {
+                peer.missed_vote_at.get_or_insert(now);
+            }
+        }
+    }
+
+    /// The heartbeats of a peer outside `own_group` can be `rotation_delay` further apart. That extends its `timeout`,
+    /// unless it has also missed a vote.
+    pub(crate) fn expire_silent_peers(
+        &mut self,
+        timeout: Duration,
+        rotation_delay: Duration,
+        own_group: &[ValidatorIndex],
+        now: MonotonicTime,
+    ) {
+        for index in (0..self.peers.len() as u16).map(ValidatorIndex) {
+            let Peer { last_heard_at, missed_vote_at, .. } = *self.get_peer(index);
+            let is_overdue = || {
+                missed_vote_at.is_some_and(|time| now - time >= LATE_VOTE_DELAY) || own_group.contains(&index)
+            };
+            let silence = now - last_heard_at;
+            if index != self.own_index
+                && silence > timeout
+                && (silence > timeout + rotation_delay || is_overdue())
+            {
+                self.set_reachable(index.to_usize(), false);
             }
         }
     }
@@ -292,10 +353,11 @@ impl Peers {
         )
     }
 
-    /// A new vote shows that its signer is alive, also when a relay delivered it.
-    pub(crate) fn record_vote(&mut self, signed: SignedVote, now: MonotonicTime) {
+    /// A new vote shows that its signer is alive, also when a relay delivered it. Returns whether it is new.
+    pub(crate) fn record_vote(&mut self, signed: SignedVote, now: MonotonicTime) -> bool {
         let (vote, height_window) = (signed.vote, self.height_window);
-        if let Some(highest_height) = self.keep_vote(signed) {
+        let highest_height = self.keep_vote(signed);
+        if let Some(highest_height) = highest_height {
             self.get_peer_mut(signed.signer).voted_at = Some((now, highest_height - height_window));
             self.set_catching_up(signed.signer, false, now);
         }
@@ -314,6 +376,7 @@ impl Peers {
         if vote.height == peer.progress.height {
             peer.progress.round = peer.progress.round.max(vote.round);
         }
+        highest_height.is_some()
     }
 
     pub(crate) fn record_proposal(&mut self, signed: &SignedProposal) {

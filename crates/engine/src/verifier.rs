@@ -300,7 +300,9 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         Message::Votes(_) | Message::RelayVote(_) | Message::GroupVotes(_) => {
             statements.extend(message.get_votes().iter().copied().map(Signed::Vote))
         }
-        Message::Certificate(certificate) => certificates.push(certificate),
+        Message::Certificate(certificate) | Message::RelayCertificate(certificate) => {
+            certificates.push(certificate)
+        }
         Message::ChallengeAnswer(answer)
             if answer.votes.len().max(answer.proposals.len()) > MAX_HEIGHT_WINDOW as usize =>
         {
@@ -351,7 +353,11 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         | Message::CatchingUp
         | Message::Stopping
         | Message::ProposerHeartbeat
+        | Message::RelayHeartbeat
+        | Message::ForwardedHeartbeat(_)
+        | Message::VoteRequest(_)
         | Message::RelayFailure
+        | Message::ForwardingRequest(_)
         | Message::ProcessingTime { .. }
         | Message::DelayProbe { .. }
         | Message::DelayReply { .. }

@@ -82,6 +82,7 @@ fn sign_proposal(proposal: Proposal, signer: ValidatorIndex) -> SignedProposal {
 fn to_template(recorded: &Message) -> Option<Message> {
     let has_signatures = match recorded {
         Message::Certificate(_)
+        | Message::RelayCertificate(_)
         | Message::ChallengeAnswer(_)
         | Message::SyncResponse(SyncResponse::Block(_) | SyncResponse::Manifest(_)) => true,
         Message::Propagation(message) => message.get_proposal().is_some(),

@@ -58,7 +58,9 @@ pub fn run_message(input: &[u8]) -> bool {
         Message::Votes(_) | Message::RelayVote(_) | Message::GroupVotes(_) => checks.extend(
             message.as_message().get_votes().iter().map(|vote| vote.build_signature_check(&committee)),
         ),
-        Message::Certificate(certificate) => certificate.verify_quorum(&committee).unwrap(),
+        Message::Certificate(certificate) | Message::RelayCertificate(certificate) => {
+            certificate.verify_quorum(&committee).unwrap()
+        }
         Message::ChallengeAnswer(answer) => {
             answer.certificate.iter().for_each(|certificate| certificate.verify_quorum(&committee).unwrap());
             checks.extend(answer.votes.iter().map(|vote| vote.build_signature_check(&committee)));

@@ -17,7 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::{
-    Committee, Counters, MonotonicTime, Now, SigningKey, Topology, Transaction, ValidatorIndex,
+    Committee, Counters, MonotonicTime, Now, RecoveryBudget, SigningKey, Topology, Transaction,
+    ValidatorIndex,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,6 +34,8 @@ use self::stream::Stream;
 
 const MIN_TICK: Duration = Duration::from_millis(1);
 const MAX_TICK: Duration = Duration::from_secs(10);
+/// What has found the `RecoveryBudget` empty tries again after this long.
+const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_UNSCALED_VALIDATOR_COUNT: f64 = 100.0;
 /// The signature of one random batch is verified per this many relayed bytes, so a relay spends about this much
 /// of other origins' shares before it is convicted.
@@ -109,7 +112,8 @@ impl Context<'_> {
         self.actions.push(GossipAction::ReportForgery { forger, origin });
     }
 
-    /// Returns whether `sender` may deliver `batch`: its own, or any other origin's inside the group.
+    /// Returns whether `sender` may deliver `batch`: its own, any other origin's inside the group, or that of an origin
+    /// without a link to this validator.
     fn check_batch(&mut self, sender: ValidatorIndex, batch: &Batch) -> bool {
         let Membership { committee, topology, own_index } = self.membership;
         // Honest validators enter an epoch at different times, so such a batch is not invalid.
@@ -118,7 +122,7 @@ impl Context<'_> {
         }
         let is_member = topology.get_group_index(sender) == topology.get_group_index(*own_index);
         let is_valid = batch.origin.to_usize() < topology.get_validator_count()
-            && (is_member || batch.origin == sender)
+            && (is_member || batch.origin == sender || !self.reachable[batch.origin.to_usize()])
             && batch.get_size() <= MAX_BATCH_BYTES;
         self.statistics.gossip_invalid_batches += u64::from(!is_valid);
         is_valid && batch.origin != *own_index
@@ -134,6 +138,8 @@ pub struct Gossip {
     /// One stream per origin.
     streams: Vec<Stream>,
     stream_deadlines: BTreeSet<(MonotonicTime, ValidatorIndex)>,
+    /// Pulls and direct trailing batches wait for it.
+    budget: RecoveryBudget,
     rng: ChaCha8Rng,
 }
 
@@ -148,6 +154,7 @@ impl Gossip {
             backup: BackupRelay::new(validator_count, tick),
             streams: (0..validator_count).map(|_| Stream::default()).collect(),
             stream_deadlines: BTreeSet::new(),
+            budget: RecoveryBudget::for_gossip(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             statistics: Statistics::default(),
             membership,
@@ -222,7 +229,8 @@ impl Gossip {
         reachable: &[bool],
         actions: &mut Vec<GossipAction>,
     ) {
-        let Self { membership, statistics, publisher, relay, backup, streams, stream_deadlines, rng } = self;
+        let Self { membership, statistics, publisher, relay, backup, streams, stream_deadlines, rng, .. } =
+            self;
         if from == membership.own_index || from.to_usize() >= streams.len() {
             return;
         }
@@ -248,6 +256,11 @@ impl Gossip {
             if is_published && !stream.relayed.contains_digest(digest) {
                 stream.relayed.add_digest(digest);
                 relay.enqueue_batch(batch.clone(), RelayRole::Primary, context);
+            }
+            if let GossipMessage::Detour { member, .. } = message
+                && batch.origin == from
+            {
+                relay.forward_to_group(batch, member, context);
             }
             if !message_digests.insert((batch.origin, digest)) || stream.contains_batch(digest) {
                 context.statistics.gossip_duplicate_batches += 1;
@@ -277,16 +290,19 @@ impl Gossip {
     }
 
     pub fn handle_timeout(&mut self, now: Now, reachable: &[bool], actions: &mut Vec<GossipAction>) {
-        let Self { membership, statistics, publisher, relay, backup, streams, stream_deadlines, .. } = self;
+        let Self {
+            membership, statistics, publisher, relay, backup, streams, stream_deadlines, budget, ..
+        } = self;
         let context = &mut Context { membership, now: now.monotonic, reachable, actions, statistics };
         publisher.handle_timeout(now, relay, context);
+        publisher.send_trailing_batches(budget, context);
         backup.handle_timeout(relay, context);
         relay.handle_timeout(context);
         while context.is_due(stream_deadlines.first().map(|entry| entry.0))
             && let Some((_, origin)) = stream_deadlines.pop_first()
         {
             let stream = &mut streams[origin.to_usize()];
-            stream.handle_timeout(origin, context);
+            stream.handle_timeout(origin, budget, context);
             stream_deadlines.extend(stream.schedule_timeout().map(|deadline| (deadline, origin)));
         }
     }

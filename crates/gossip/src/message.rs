@@ -46,6 +46,8 @@ pub enum GossipMessage {
     Backup { batch: Arc<Batch>, primary: ValidatorIndex },
     /// Sent from the origin to the proposer for whose block the batch was cut, unless that is one of its relays.
     Direct(Arc<Batch>),
+    /// From an origin that reaches no validator of the group of `member`, for the receiver to forward to that group.
+    Detour { batch: Arc<Batch>, member: ValidatorIndex },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -158,9 +160,10 @@ impl GossipMessage {
 
     pub fn get_batches(&self) -> &[Arc<Batch>] {
         match self {
-            Self::Publish(batch) | Self::Direct(batch) | Self::Backup { batch, .. } => {
-                std::slice::from_ref(batch)
-            }
+            Self::Publish(batch)
+            | Self::Direct(batch)
+            | Self::Backup { batch, .. }
+            | Self::Detour { batch, .. } => std::slice::from_ref(batch),
             Self::Forward(batches) | Self::Reply(batches) => batches,
             Self::Pull(_) => &[],
         }
@@ -168,9 +171,10 @@ impl GossipMessage {
 
     pub fn get_batches_mut(&mut self) -> &mut [Arc<Batch>] {
         match self {
-            Self::Publish(batch) | Self::Direct(batch) | Self::Backup { batch, .. } => {
-                std::slice::from_mut(batch)
-            }
+            Self::Publish(batch)
+            | Self::Direct(batch)
+            | Self::Backup { batch, .. }
+            | Self::Detour { batch, .. } => std::slice::from_mut(batch),
             Self::Forward(batches) | Self::Reply(batches) => batches,
             Self::Pull(_) => &mut [],
         }

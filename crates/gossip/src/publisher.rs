@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use jonquil_types::limits::MAX_TRANSACTION_BYTES;
 use jonquil_types::{
-    Backoff, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, Signature, SigningKey, Topology,
-    Transaction, ValidatorIndex,
+    Backoff, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, RecoveryBudget, Signature, SigningKey,
+    Topology, Transaction, ValidatorIndex,
 };
 
 use crate::batch_schedule::{BatchSchedule, ScheduledBatch};
 use crate::message::{Batch, Digest, GossipMessage, MAX_MESSAGE_ITEMS, Pull};
-use crate::relay::{Relay, RelayRole, iter_backup_candidates};
+use crate::relay::{MAX_DETOUR_GROUP_SIZE, Relay, RelayRole, iter_backup_candidates};
 use crate::stream::PULL_DELAY;
-use crate::{Context, Membership};
+use crate::{BUDGET_RETRY_DELAY, Context, Membership};
 
 /// After its last transactions an origin sends empty batches, which reveal the loss of the ones before.
 /// The last one also goes directly to all peers, which then pull at once, so it follows after `PULL_DELAY`.
@@ -88,6 +88,8 @@ pub(crate) struct Publisher {
     zone_bytes: usize,
     published_at: MonotonicTime,
     next_batch: Option<ScheduledBatch>,
+    /// The peers that have not been sent the trailing batches yet, and when the next ones are.
+    trailing_recipients: Option<(MonotonicTime, Vec<ValidatorIndex>)>,
 }
 
 fn find_zone(validator: ValidatorIndex, topology: &Topology) -> usize {
@@ -116,11 +118,13 @@ impl Publisher {
             zone_bytes: 0,
             published_at: MonotonicTime(0),
             next_batch: None,
+            trailing_recipients: None,
         }
     }
 
     pub(crate) fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.next_batch.as_ref().map(|batch| batch.due_at)
+        let trailing_time = self.trailing_recipients.as_ref().map(|(due_at, _)| *due_at);
+        self.next_batch.iter().map(|batch| batch.due_at).chain(trailing_time).min()
     }
 
     pub(crate) fn enqueue_transaction(&mut self, transaction: Transaction, now: Now) {
@@ -146,7 +150,7 @@ impl Publisher {
 
     pub(crate) fn handle_timeout(&mut self, now: Now, own_relay: &mut Relay, context: &mut Context) {
         let Some(scheduled) = self.next_batch.take_if(|batch| batch.due_at <= context.now) else { return };
-        self.queued_at = None;
+        (self.queued_at, self.trailing_recipients) = (None, None);
         self.empty_batch_count = if self.queue.is_empty() { self.empty_batch_count + 1 } else { 0 };
         let queued_bytes: usize = self.queue.iter().map(Transaction::get_size).sum();
         let has_backups =
@@ -177,7 +181,10 @@ impl Publisher {
         } else if self.empty_batch_count < TRAILING_BATCH_COUNT {
             self.schedule_empty_batch(TRAILING_BATCH_INTERVAL, now);
         } else {
-            self.broadcast_trailing_batches(context);
+            let mut peers = Vec::from_iter(context.membership.committee.validators.iter_indexes());
+            // Origins that fall silent together begin with different peers.
+            peers.rotate_left(context.membership.own_index.to_usize());
+            self.trailing_recipients = Some((context.now, peers));
         }
         while let Some(sent) = self.history.pop_front_if(|sent| match self.settled_count {
             0 => self.history_bytes > MAX_UNSETTLED_HISTORY_BYTES,
@@ -212,11 +219,17 @@ impl Publisher {
     }
 
     /// Sends the empty batches directly to all peers, because each of their relays may have dropped them.
-    fn broadcast_trailing_batches(&self, context: &mut Context) {
+    pub(crate) fn send_trailing_batches(&mut self, budget: &mut RecoveryBudget, context: &mut Context) {
+        let now = context.now;
+        let Some((_, mut peers)) = self.trailing_recipients.take_if(|(due_at, _)| *due_at <= now) else {
+            return;
+        };
+        let count = peers.len().min(budget.count_available_packets(now));
+        budget.spend_packets(count, now);
         let first_index = self.history.len().saturating_sub(TRAILING_BATCH_COUNT.into());
         let batches = self.history.range(first_index..).map(|sent| sent.batch.clone()).collect();
-        let peers = context.membership.committee.validators.iter_indexes();
-        context.send_message(peers, GossipMessage::Reply(batches));
+        context.send_message(peers.drain(..count), GossipMessage::Reply(batches));
+        self.trailing_recipients = (!peers.is_empty()).then_some((now + BUDGET_RETRY_DELAY, peers));
     }
 
     pub(crate) fn record_received_batch(&mut self, batch: &Batch, membership: &Membership) {
@@ -277,6 +290,23 @@ impl Publisher {
         context.send_message(relays.iter().copied(), GossipMessage::Publish(batch.clone()));
         for (backup, primary) in backups {
             context.send_message([backup], GossipMessage::Backup { batch: batch.clone(), primary });
+        }
+        for group in topology.get_groups().iter().filter(|group| group.len() <= MAX_DETOUR_GROUP_SIZE) {
+            if group.iter().all(|member| !context.reachable[member.to_usize()]) {
+                // The relays of the adjacent groups are the likeliest to be near.
+                let others = Vec::from_iter(relays.iter().copied().filter(|relay| relay != own_index));
+                let index = others.partition_point(|relay| {
+                    topology.get_group_index(*relay) < topology.get_group_index(group[0])
+                });
+                let ranks = [index, index + others.len().saturating_sub(1)].into_iter();
+                let intermediaries = BTreeSet::from_iter(
+                    ranks.filter_map(|rank| Some(others[rank.checked_rem(others.len())?])),
+                );
+                context.send_message(
+                    intermediaries,
+                    GossipMessage::Detour { batch: batch.clone(), member: group[0] },
+                );
+            }
         }
         if relays.contains(own_index) {
             own_relay.enqueue_batch(batch.clone(), RelayRole::Primary, context);

@@ -25,6 +25,8 @@ const MAX_QUEUE_BYTES: usize = 1 << 20;
 const BATCH_COST: Duration = Duration::from_micros(500);
 /// How far an origin may be ahead of that rate.
 const ORIGIN_BURST_DURATION: Duration = Duration::from_secs(1);
+/// A larger group without a reachable member has failed, and does not merely lack links to one origin.
+pub(crate) const MAX_DETOUR_GROUP_SIZE: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum RelayRole {
@@ -67,6 +69,42 @@ impl Relay {
         }
     }
 
+    /// Returns whether `peer_count` copies of `batch` are within the limits of its origin, and are not zero.
+    fn try_charge_origin(&mut self, batch: &Batch, peer_count: usize, context: &mut Context) -> bool {
+        let (now, limiter) = (context.now, &mut self.origin_limiters[batch.origin.to_usize()]);
+        if peer_count == 0 {
+            return false;
+        }
+        if limiter.get_debt(now) > ORIGIN_BURST_DURATION
+            || !self.quota.try_charge(batch.origin, (batch.get_size() * peer_count) as u64, now)
+        {
+            context.statistics.gossip_unrelayed_batches += 1;
+            return false;
+        }
+        limiter.add_cost(BATCH_COST, now);
+        true
+    }
+
+    /// Serves the group of `member`, to which the origin of `batch` has no link.
+    pub(crate) fn forward_to_group(
+        &mut self,
+        batch: &Arc<Batch>,
+        member: ValidatorIndex,
+        context: &mut Context,
+    ) {
+        let Membership { committee, topology, .. } = context.membership;
+        let group =
+            if member.to_usize() < topology.get_validator_count() { topology.get_group(member) } else { &[] };
+        let peers = Vec::from_iter(group.iter().copied().filter(|peer| context.reachable[peer.to_usize()]));
+        if group.len() > MAX_DETOUR_GROUP_SIZE || !self.try_charge_origin(batch, peers.len(), context) {
+            return;
+        }
+        match batch.build_signature_check(committee).is_valid() {
+            true => context.send_message(peers, GossipMessage::Forward(vec![batch.clone()])),
+            false => context.report_forgery(batch.origin, batch.origin),
+        }
+    }
+
     /// Returns whether the batch is within the limits of its origin.
     pub(crate) fn enqueue_batch(
         &mut self,
@@ -74,19 +112,11 @@ impl Relay {
         role: RelayRole,
         context: &mut Context,
     ) -> bool {
-        let (size, now, limiter) =
-            (batch.get_size(), context.now, &mut self.origin_limiters[batch.origin.to_usize()]);
+        let (size, now) = (batch.get_size(), context.now);
         let peer_count = context.membership.topology.get_group(context.membership.own_index).len() - 1;
-        if peer_count == 0 {
+        if !self.try_charge_origin(&batch, peer_count, context) {
             return false;
         }
-        if limiter.get_debt(now) > ORIGIN_BURST_DURATION
-            || !self.quota.try_charge(batch.origin, (size * peer_count) as u64, now)
-        {
-            context.statistics.gossip_unrelayed_batches += 1;
-            return false;
-        }
-        limiter.add_cost(BATCH_COST, now);
         let forwarded_at = self.forward_times[context.membership.topology.get_group_index(batch.origin)];
         self.queue.push((batch, role));
         self.queue_bytes += size;

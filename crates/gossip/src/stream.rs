@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter;
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, TokenBucket, ValidatorIndex};
+use jonquil_types::{MonotonicTime, RecoveryBudget, TokenBucket, ValidatorIndex};
 
-use crate::{Batch, Context, Digest, GossipAction, GossipMessage, Pull, Statistics};
+use crate::{BUDGET_RETRY_DELAY, Batch, Context, Digest, GossipAction, GossipMessage, Pull, Statistics};
 
 /// A batch that is still held after this long is discarded. It then counts as missing.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(4);
@@ -21,6 +21,9 @@ const MIN_PULL_INTERVAL: Duration = Duration::from_millis(200);
 /// Pulls for one gap, which are shared by retries and by the predecessors that the replies reveal. The retries
 /// last as long as the batches behind the gap are held, because a pull also makes a silent origin report a commit.
 const MAX_PULL_COUNT: u8 = (HOLD_TIMEOUT.as_millis() / PULL_DELAY.as_millis() - 1) as u8;
+/// A first pull takes one packet from the `RecoveryBudget`, and each retry this many more, because a reply that is only
+/// late makes it a duplicate.
+const RETRY_PACKET_COUNT: usize = 2;
 /// Length of `Pull::released_digests`.
 const PULL_RELEASED_COUNT: usize = 16;
 /// Beyond this limit, the oldest held batch is discarded.
@@ -74,7 +77,8 @@ pub(crate) struct Stream {
     /// Separate from `released`, so that a member's earlier copy cannot stop this relay from forwarding a batch.
     pub(crate) relayed: RecentDigests,
     gaps: Vec<Gap>,
-    pulled_at: MonotonicTime,
+    /// No pull is sent before this time.
+    next_pull_at: MonotonicTime,
     /// When the origin's own notice of its silence last arrived.
     silence_noticed_at: Option<MonotonicTime>,
     held: BTreeMap<Digest, HeldBatch>,
@@ -222,32 +226,49 @@ impl Stream {
 
     /// Returns when to call `handle_timeout`, unless no call is needed or one is scheduled by then.
     pub(crate) fn schedule_timeout(&mut self) -> Option<MonotonicTime> {
-        let pull_times = self.gaps.iter().map(|gap| gap.pull_at.max(self.pulled_at + MIN_PULL_INTERVAL));
+        let pull_times = self.gaps.iter().map(|gap| gap.pull_at.max(self.next_pull_at));
         let time = pull_times.chain(self.expiries.front().map(|expiry| expiry.0)).min()?;
         self.deadline.is_none_or(|deadline| time < deadline).then(|| *self.deadline.insert(time))
     }
 
-    pub(crate) fn handle_timeout(&mut self, origin: ValidatorIndex, context: &mut Context) {
+    pub(crate) fn handle_timeout(
+        &mut self,
+        origin: ValidatorIndex,
+        budget: &mut RecoveryBudget,
+        context: &mut Context,
+    ) {
         let now = context.now;
         self.deadline.take_if(|deadline| *deadline <= now);
         self.discard_batches(origin, now, context.actions);
-        if now < self.pulled_at + MIN_PULL_INTERVAL {
+        if now < self.next_pull_at {
             return;
         }
         self.gaps.retain(|gap| gap.pull_at > now || gap.pull_count < MAX_PULL_COUNT);
+        let due_gaps = self.gaps.iter().filter(|gap| gap.pull_at <= now);
+        let Some(retry_count) = due_gaps.map(|gap| usize::from(gap.pull_count)).min() else { return };
+        if !budget.has_capacity(now) {
+            // A gap lasts no longer than with its pulls.
+            for gap in self.gaps.iter_mut().filter(|gap| gap.pull_at + PULL_DELAY <= now) {
+                (gap.pull_at, gap.pull_count) = (gap.pull_at + PULL_DELAY, gap.pull_count + 1);
+            }
+            self.next_pull_at = now + BUDGET_RETRY_DELAY;
+            return;
+        }
+        self.next_pull_at = now + MIN_PULL_INTERVAL;
         // Before a later gap there are held batches, which the origin would count against their relays.
         let oldest_gap = self.gaps.iter().min_by_key(|gap| gap.detected_at);
         let includes_predecessors = oldest_gap.is_some_and(|gap| gap.pull_at <= now);
         let mut digests = Vec::new();
         for gap in self.gaps.iter_mut().filter(|gap| gap.pull_at <= now) {
-            (gap.pull_at, gap.pull_count, self.pulled_at) = (now + PULL_DELAY, gap.pull_count + 1, now);
+            (gap.pull_at, gap.pull_count) = (now + PULL_DELAY, gap.pull_count + 1);
             digests.push(gap.digest);
         }
-        if !digests.is_empty() {
-            context.statistics.gossip_pulls += 1;
-            let released_digests = self.released.digests.iter().copied().take(PULL_RELEASED_COUNT).collect();
-            let pull = Pull { digests, includes_predecessors, released_digests };
-            context.send_message([origin], GossipMessage::Pull(pull));
+        if context.reachable[origin.to_usize()] {
+            budget.spend_packets(1 + RETRY_PACKET_COUNT * retry_count, now);
         }
+        context.statistics.gossip_pulls += 1;
+        let released_digests = self.released.digests.iter().copied().take(PULL_RELEASED_COUNT).collect();
+        let pull = Pull { digests, includes_predecessors, released_digests };
+        context.send_message([origin], GossipMessage::Pull(pull));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use jonquil_types::metrics::NetworkMetrics;
 use jonquil_types::{Channel, Counters, LinkStatus, ValidatorIndex};
@@ -20,6 +21,9 @@ pub struct NetworkCounters {
     pub(crate) received_frames: Counter,
     /// Frames that met a full send queue or exceeded the size limit.
     pub(crate) dropped_frames: Counter,
+    pub(crate) replaced_frames: Counter,
+    /// Indexed by `Channel`.
+    queue_ages_ms: [AtomicU64; 2],
     /// Frames addressed to a peer that had no session.
     pub(crate) unroutable_frames: Counter,
     pub(crate) socket_writes: Counter,
@@ -54,6 +58,10 @@ impl NetworkCounters {
         self.links.record_sample(peer, channel, sample);
     }
 
+    pub(crate) fn record_queue_age(&self, channel: Channel, age: Duration) {
+        self.queue_ages_ms[channel as usize].store(age.as_millis() as u64, Ordering::Relaxed);
+    }
+
     /// Returns one entry for each other node of the mesh. It is up to a second old.
     pub fn list_links(&self) -> Vec<LinkStatus> {
         self.links.list_links()
@@ -71,6 +79,10 @@ impl NetworkCounters {
             network_sent_frames: self.sent_frames.get_count(),
             network_received_frames: self.received_frames.get_count(),
             network_dropped_frames: self.dropped_frames.get_count(),
+            network_replaced_frames: self.replaced_frames.get_count(),
+            network_consensus_queue_age_ms: self.queue_ages_ms[Channel::Consensus as usize]
+                .load(Ordering::Relaxed),
+            network_bulk_queue_age_ms: self.queue_ages_ms[Channel::Bulk as usize].load(Ordering::Relaxed),
             network_unroutable_frames: self.unroutable_frames.get_count(),
             network_socket_writes: self.socket_writes.get_count(),
             network_disconnections: self.disconnections.get_count(),

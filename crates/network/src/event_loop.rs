@@ -157,6 +157,14 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
                 self.maintenance_count += 1;
                 let scale = compute_timeout_scale(self.counters.links.count_nodes());
                 (0..self.slots.len()).for_each(|index| self.maintain_connection(index, scale, polled_at));
+                let due_times = self
+                    .slots
+                    .iter()
+                    .filter_map(|slot| slot.connection.as_ref()?.send_queue.get_next_due_time());
+                self.counters.record_queue_age(
+                    self.channel,
+                    due_times.min().map_or(Duration::ZERO, |time| now - time),
+                );
             }
         }
     }
@@ -236,13 +244,18 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         queued_at: Instant,
         now: Instant,
     ) {
-        if order == FrameOrder::Unordered
-            && self.get_datagrams(index).is_some_and(|path| path.link.send_frame(frame, now))
+        let replacement_key = order.get_replacement_key();
+        if order.is_unordered()
+            && let Some(path) = self.get_datagrams(index)
+            && path.link.send_frame(frame, now)
         {
+            if replacement_key.is_some() {
+                path.link.cancel_last_resend();
+            }
             self.counters.sent_frames.add_count(1);
             return self.write_datagrams(index, now);
         }
-        self.queue_frame(index, frame.clone(), queued_at, |link| {
+        self.queue_frame(index, frame.clone(), replacement_key, queued_at, |link| {
             (order == FrameOrder::Barrier).then(|| link.start_barrier())
         });
         if self.get_datagrams(index).is_some() {
@@ -255,6 +268,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         &mut self,
         index: usize,
         frame: Bytes,
+        replacement_key: Option<u8>,
         queued_at: Instant,
         get_number: impl FnOnce(&mut Link) -> Option<u64>,
     ) {
@@ -262,6 +276,9 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         else {
             return self.counters.unroutable_frames.add_count(1);
         };
+        if replacement_key.is_some_and(|key| connection.send_queue.remove_overdue_frame(key, queued_at)) {
+            self.counters.replaced_frames.add_count(1);
+        }
         // A Byzantine proposer can make this node forward large shards, which must not displace its votes.
         let queued_bytes = match self.channel == Channel::Consensus && is_small_frame(&frame) {
             true => connection.send_queue.get_small_frame_bytes(),
@@ -271,7 +288,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             return self.counters.dropped_frames.add_count(1);
         }
         let number = connection.datagrams.as_mut().and_then(|path| get_number(&mut path.link));
-        connection.send_queue.push_frame(queued_at + *emulated_delay, number, frame);
+        connection.send_queue.push_frame(queued_at + *emulated_delay, number, replacement_key, frame);
         connection.last_queued_at = queued_at;
         self.schedule_write(index, queued_at);
     }
@@ -301,7 +318,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             while let Some((number, frame)) =
                 self.get_datagrams(index).and_then(|path| path.link.take_expired_frame(now))
             {
-                self.queue_frame(index, frame, now, |_| Some(number));
+                self.queue_frame(index, frame, None, now, |_| Some(number));
             }
             self.write_datagrams(index, now);
         }
@@ -417,7 +434,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         } else if (is_consensus || connection.is_dialer())
             && now - connection.last_queued_at >= heartbeat_interval.mul_f64(scale)
         {
-            self.queue_frame(index, Bytes::new(), now, |_| None);
+            self.queue_frame(index, Bytes::new(), None, now, |_| None);
         }
     }
 }

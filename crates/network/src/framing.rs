@@ -30,6 +30,8 @@ pub struct FrameDecoder {
 struct QueuedFrame {
     due_at: Instant,
     number: Option<u64>,
+    /// As in `FrameOrder::Replaceable`.
+    replacement_key: Option<u8>,
     frame: Bytes,
 }
 
@@ -101,12 +103,35 @@ impl FrameDecoder {
 }
 
 impl SendQueue {
-    pub(crate) fn push_frame(&mut self, due_at: Instant, number: Option<u64>, frame: Bytes) {
+    pub(crate) fn push_frame(
+        &mut self,
+        due_at: Instant,
+        number: Option<u64>,
+        replacement_key: Option<u8>,
+        frame: Bytes,
+    ) {
         self.queued_bytes += frame.len() + QUEUE_ENTRY_BYTES;
         if is_small_frame(&frame) {
             self.small_frame_bytes += frame.len() + QUEUE_ENTRY_BYTES;
         }
-        self.frames.push_back(QueuedFrame { due_at, number, frame });
+        self.frames.push_back(QueuedFrame { due_at, number, replacement_key, frame });
+    }
+
+    /// Removes the oldest frame with `replacement_key` that was due before `now` and is not partly written. Returns
+    /// whether there was one.
+    pub(crate) fn remove_overdue_frame(&mut self, replacement_key: u8, now: Instant) -> bool {
+        let mut frames = self.frames.iter().enumerate().skip(self.taken_bytes.is_some().into());
+        let found =
+            frames.find(|(_, queued)| queued.replacement_key == Some(replacement_key) && queued.due_at < now);
+        found.map(|(index, _)| index).map(|index| self.remove_frame(index)).is_some()
+    }
+
+    fn remove_frame(&mut self, index: usize) {
+        let Some(QueuedFrame { frame, .. }) = self.frames.remove(index) else { return };
+        self.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
+        if is_small_frame(&frame) {
+            self.small_frame_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
+        }
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -125,7 +150,7 @@ impl SendQueue {
     /// Returns the number of frames completed.
     pub(crate) fn encode_frames(&mut self, now: Instant, max_bytes: usize, output: &mut Vec<u8>) -> usize {
         let mut frame_count = 0;
-        while let Some(QueuedFrame { due_at, number, frame }) = self.frames.front()
+        while let Some(QueuedFrame { due_at, number, frame, .. }) = self.frames.front()
             && *due_at <= now
             && output.len() < max_bytes
         {
@@ -138,12 +163,8 @@ impl SendQueue {
             output.extend_from_slice(&rest[..byte_count]);
             *taken_bytes += byte_count;
             if byte_count == rest.len() {
-                self.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
-                if is_small_frame(frame) {
-                    self.small_frame_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
-                }
                 self.taken_bytes = None;
-                self.frames.pop_front();
+                self.remove_frame(0);
                 frame_count += 1;
             }
         }
@@ -175,7 +196,9 @@ mod tests {
             let expected: Vec<Vec<u8>> = (0..10).map(build_frame).collect();
             let mut queue = SendQueue::default();
             let get_number = |frame: &[u8]| frame.get(20).map(|byte| u64::from(*byte));
-            expected.iter().for_each(|frame| queue.push_frame(now, get_number(frame), frame.clone().into()));
+            expected
+                .iter()
+                .for_each(|frame| queue.push_frame(now, get_number(frame), None, frame.clone().into()));
             let (mut stream, mut frame_count) = (Vec::new(), 0);
             while queue.get_next_due_time().is_some() {
                 frame_count +=
@@ -209,10 +232,24 @@ mod tests {
     }
 
     #[test]
+    fn replacement_spares_frames_that_are_partly_written_not_due_or_of_another_key() {
+        let (start, mut queue, mut output) = (Instant::now(), SendQueue::default(), Vec::new());
+        let [now, later] = [1, 2].map(|seconds| start + Duration::from_secs(seconds));
+        for (due_at, key, content) in [(start, 0, "aa"), (start, 1, "b"), (start, 0, "c"), (later, 0, "d")] {
+            queue.push_frame(due_at, None, Some(key), Bytes::from_static(content.as_bytes()));
+        }
+        queue.encode_frames(now, 6, &mut output);
+        assert_eq!([(); 2].map(|()| queue.remove_overdue_frame(0, now)), [true, false]);
+        queue.encode_frames(later, 100, &mut output);
+        assert_eq!(output, b"\x03\0\0\0\0aa\x02\0\0\0\0b\x02\0\0\0\0d");
+        assert_eq!((queue.get_queued_bytes(), queue.get_small_frame_bytes()), (0, 0));
+    }
+
+    #[test]
     fn frame_is_not_encoded_before_it_is_due() {
         let (now, mut queue, mut output) = (Instant::now(), SendQueue::default(), Vec::new());
         let due_at = now + Duration::from_millis(1);
-        queue.push_frame(due_at, None, Bytes::from_static(b"x"));
+        queue.push_frame(due_at, None, None, Bytes::from_static(b"x"));
         assert_eq!(queue.encode_frames(now, 100, &mut output), 0);
         assert_eq!(queue.encode_frames(due_at, 100, &mut output), 1);
         assert_eq!(output, b"\x02\0\0\0\0x");

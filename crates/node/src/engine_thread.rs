@@ -152,6 +152,7 @@ impl<P: Protocol> EngineThread<P> {
                 if matches!(message, Message::SyncRequest(_)) {
                     to.iter().for_each(|peer| self.ports.inbox.add_response_credit(*peer));
                 }
+                self.ports.inbox.frame_counters.record_sent_frames(&message, to.len());
                 queue_message(&mut self.ports.frame_sender, to, &message);
             }
             Action::SetPeers(table) => self.ports.mesh.set_table(table),

@@ -96,6 +96,7 @@ impl FrameHandler for MessageDecoder {
         let frame = self.describe_frame(from, bytes.len(), message.as_ref());
         match message {
             Some(mut message) => {
+                self.inbox.frame_counters.record_received_frame(&message);
                 profile_gossip(&mut message);
                 self.messages.push((from, message));
                 self.frames.push((frame, permit));

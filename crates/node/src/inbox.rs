@@ -8,8 +8,11 @@ use jonquil_engine::{Event, MAX_PENDING_SYNC_REQUESTS, Message};
 use jonquil_mempool::FeeReport;
 use jonquil_network::InboundPermit;
 use jonquil_rpc::{CallQueue, QueuedCall};
-use jonquil_types::{Channel, ValidatorIndex};
+use jonquil_types::metrics::InboxMetrics;
+use jonquil_types::{Channel, Counters, ValidatorIndex};
 use parking_lot::{Condvar, Mutex};
+
+use crate::frame_counters::FrameCounters;
 
 /// The weight of an input is its transaction count, and at least this.
 const MIN_INPUT_WEIGHT: usize = 8;
@@ -62,13 +65,15 @@ pub(crate) struct Inbox {
     input_added: [Condvar; 2],
     /// The times of the unanswered sync requests, oldest first, by mesh index.
     response_credits: Mutex<BTreeMap<ValidatorIndex, Vec<Instant>>>,
+    /// Every thread that sends or receives frames has the inbox.
+    pub(crate) frame_counters: FrameCounters,
 }
 
 /// The queues of the inbox, without its lock.
 #[derive(Default)]
 pub struct Lanes {
-    /// The lanes before `Lane::Submission`.
-    queues: [VecDeque<Input>; 5],
+    /// The lanes before `Lane::Submission`, with the arrival time of each input.
+    queues: [VecDeque<(Instant, Input)>; 5],
     submissions: CallQueue,
     has_pool_thread: bool,
     is_closed: bool,
@@ -139,10 +144,11 @@ impl Lanes {
 
     /// `Input::Submission` and `Lane::Submission` occur only together.
     pub fn push_inputs(&mut self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
+        let now = Instant::now();
         for (lane, input) in inputs {
             match input {
                 Input::Submission(call) => self.submissions.push_call(call),
-                Input::Event(..) => self.queues[lane as usize].push_back(input),
+                Input::Event(..) => self.queues[lane as usize].push_back((now, input)),
             }
         }
     }
@@ -150,7 +156,7 @@ impl Lanes {
     fn pop_input(&mut self, lane: Lane) -> Option<Input> {
         match lane {
             Lane::Submission => self.submissions.pop_call(usize::MAX).map(Input::Submission),
-            _ => self.queues[lane as usize].pop_front(),
+            _ => self.queues[lane as usize].pop_front().map(|(_, input)| input),
         }
     }
 
@@ -192,6 +198,20 @@ impl Inbox {
         for (condition, _) in self.input_added.iter().zip(input_flags).filter(|(_, has_input)| *has_input) {
             condition.notify_one();
         }
+    }
+
+    pub(crate) fn add_counters(&self, counters: &mut Counters) {
+        let arrival_times = self.lanes.lock().queues.each_ref().map(|queue| Some(queue.front()?.0));
+        let get_age_ms =
+            |lane: Lane| arrival_times[lane as usize].map_or(0, |time| time.elapsed().as_millis() as u64);
+        InboxMetrics {
+            inbox_consensus_age_ms: get_age_ms(Lane::Consensus),
+            inbox_block_data_age_ms: get_age_ms(Lane::BlockData),
+            inbox_gossip_age_ms: get_age_ms(Lane::Gossip),
+            inbox_admission_age_ms: get_age_ms(Lane::Admission),
+        }
+        .add_counters(counters);
+        self.frame_counters.add_counters(counters);
     }
 
     /// Call it before a sync request is sent to `peer`.

@@ -18,6 +18,7 @@ mod execution;
 mod feed;
 mod follower;
 mod follower_thread;
+mod frame_counters;
 mod heap;
 mod home;
 mod inbound;

@@ -123,6 +123,7 @@ impl PoolThread {
             match action {
                 Action::Send { to, message } => {
                     let to = self.worker.get_peer_table().convert_recipients(to);
+                    self.inbox.frame_counters.record_sent_frames(&message, to.len());
                     queue_message(&mut self.frame_sender, to, &message);
                 }
                 Action::Forward(event) => self.inbox.push_event(*event),

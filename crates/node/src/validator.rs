@@ -134,7 +134,13 @@ fn build_role(table: &PeerTable, network: Network, inbox: &Arc<Inbox>) -> Role {
         admission: inbox.clone(),
         read_barrier: Arc::default(),
         send_read_probe: Box::new(move |probe| probe_inbox.push_event(Event::ReadProbe(probe.nonce))),
-        add_counters: Box::new(move |counters| traffic.add_counters(counters)),
+        add_counters: Box::new({
+            let inbox = inbox.clone();
+            move |counters| {
+                traffic.add_counters(counters);
+                inbox.add_counters(counters);
+            }
+        }),
         close_queues: Box::new(move || closed_inbox.close_inbox()),
         validator: Some(ValidatorRole {
             index,

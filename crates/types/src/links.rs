@@ -13,6 +13,19 @@ pub enum FrameOrder {
     Unordered,
     /// Like `Ordered`, and no later frame overtakes it.
     Barrier,
+    /// A heartbeat or a repeated request. It leaves the send queue once a later frame with the same `key` finds it
+    /// overdue there, and its lost datagrams are not resent. Otherwise it is `Ordered` or `Unordered`.
+    Replaceable { key: u8, is_ordered: bool },
+}
+
+impl FrameOrder {
+    pub fn is_unordered(self) -> bool {
+        matches!(self, Self::Unordered | Self::Replaceable { is_ordered: false, .. })
+    }
+
+    pub fn get_replacement_key(self) -> Option<u8> {
+        if let Self::Replaceable { key, .. } = self { Some(key) } else { None }
+    }
 }
 
 /// The path of a link's unordered frames.

@@ -64,6 +64,26 @@ define_metrics! {
         /// Transactions that the mempool found unable to pay their fee.
         unpayable_txs: Counter,
     }
+    ConsensusMetrics {
+        /// The step of the next height: 0 propose, 1 prevote, 2 precommit.
+        consensus_step: Gauge,
+        /// Validators whose vote that step lacks.
+        consensus_missing_voters: Gauge,
+        /// Those of them that are reachable.
+        consensus_missing_reachable_voters: Gauge,
+        /// Packets of heartbeats, requests, their expected replies and direct votes after a relay timeout.
+        consensus_recovery_packets: Counter,
+    }
+    InboxMetrics {
+        /// Age of the oldest vote, proposal or worker result that waits for the engine.
+        inbox_consensus_age_ms: Gauge,
+        /// The same for fragments, repair and sync.
+        inbox_block_data_age_ms: Gauge,
+        /// The same for gossip.
+        inbox_gossip_age_ms: Gauge,
+        /// The same for verified transactions.
+        inbox_admission_age_ms: Gauge,
+    }
     QuarantineMetrics {
         /// Peers that are disconnected for a proven fault.
         quarantined_peers: Gauge,
@@ -117,6 +137,12 @@ define_metrics! {
         network_received_frames: Counter,
         /// Frames that met a full send queue or exceeded the size limit.
         network_dropped_frames: Counter,
+        /// Heartbeats and requests that a later one has replaced in a send queue.
+        network_replaced_frames: Counter,
+        /// Age of the oldest frame in the consensus send queue of any peer.
+        network_consensus_queue_age_ms: Gauge,
+        /// The same for the bulk send queues.
+        network_bulk_queue_age_ms: Gauge,
         /// Frames addressed to a disconnected peer.
         network_unroutable_frames: Counter,
         /// Write calls on the sockets of peers.

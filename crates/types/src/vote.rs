@@ -21,7 +21,7 @@ pub enum Ballot {
     Precommit(Option<Decision>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoteKind {
     Prevote,
     Precommit,

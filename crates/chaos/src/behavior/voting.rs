@@ -87,10 +87,21 @@ impl ByzantineEngine {
             WithheldVotes,
         };
         match (behavior, &mut outgoing.message) {
-            (SplitBrain | WithheldVotes, Message::Votes(_) | Message::Certificate(_))
-            | (HiddenQuorum | HiddenCommit | EarlyCertificate, Message::Certificate(_)) => {
-                self.drop_honest_recipients(outgoing)
-            }
+            (
+                SplitBrain | WithheldVotes,
+                Message::Votes(_)
+                | Message::GroupVotes(_)
+                | Message::Certificate(_)
+                | Message::RelayCertificate(_),
+            )
+            | (
+                DroppingRelay,
+                Message::GroupVotes(_) | Message::Certificate(_) | Message::RelayCertificate(_),
+            )
+            | (
+                HiddenQuorum | HiddenCommit | EarlyCertificate,
+                Message::Certificate(_) | Message::RelayCertificate(_),
+            ) => self.drop_honest_recipients(outgoing),
             (DroppingRelay, Message::Votes(votes)) if votes.iter().any(|it| it.signer != self.own_index) => {
                 self.drop_honest_recipients(outgoing)
             }

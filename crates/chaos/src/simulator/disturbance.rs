@@ -29,6 +29,8 @@ pub enum Disturbance {
     ProposerFreeze,
     /// The first two regions receive nothing from the last one.
     OneWayPartition,
+    /// The first and the last validator cannot connect.
+    BrokenLink,
     /// Each path from and to the last region gets 80 ms longer.
     RouteChange,
     /// The clocks of f validators are 2 s off, in alternating directions.
@@ -67,6 +69,13 @@ impl Simulation<'_> {
                 effect: LinkEffect::DropFrames(1.0),
                 senders: last_region,
                 receivers: mark_regions(&|region| region < 2),
+                until: END_OF_RUN,
+            }),
+            Disturbance::BrokenLink => self.add_rule(LinkRule {
+                fault: Fault::Partition,
+                effect: LinkEffect::Disconnect,
+                senders: (0..node_count).map(|node| node == 0).collect(),
+                receivers: (0..node_count).map(|node| node + 1 == node_count).collect(),
                 until: END_OF_RUN,
             }),
             Disturbance::RouteChange => self.network.lengthen_routes(&last_region, ROUTE_CHANGE_DELAY),

@@ -87,7 +87,11 @@ fn equivocate_after_rollback(simulation: &mut Simulation, edit_node: fn(&mut Nod
     simulation.add_rule_to_all_links(Fault::ProposalLoss, LinkEffect::DropProposals);
     let find_nil_precommit = |simulation: &Simulation| {
         let vote = simulation.get_sent_vote(0).filter(|vote| vote.ballot == Ballot::Precommit(None));
+        // The rule would already have dropped a proposal of the next round.
+        let processes = simulation.nodes.iter().filter_map(|node| node.process.as_ref());
+        let mut proposals = processes.flat_map(|process| &process.durable.signing_state.proposals);
         vote.filter(|_| (1..VALIDATOR_COUNT).all(|index| simulation.get_sent_vote(index) == vote))
+            .filter(|vote| proposals.all(|signed| signed.proposal.round <= vote.round))
     };
     simulation.run_until(|it| find_nil_precommit(it).is_some())?;
     let Vote { height, round: failed_round, .. } = find_nil_precommit(simulation).unwrap();

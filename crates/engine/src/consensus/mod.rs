@@ -1,6 +1,8 @@
 //! Voting: a round machine for each height in the window, with the proposals, the timeouts and the signer.
 
+mod certificate_backup;
 mod disk_probe;
+mod heartbeats;
 mod liveness;
 mod misbehavior;
 mod participation;
@@ -8,9 +10,13 @@ mod pending_change;
 mod proposals;
 mod proposing;
 pub(crate) mod read_probes;
+mod relay_monitor;
 mod rollback;
 mod streaming;
 mod timeouts;
+mod vote_forwarding;
+mod vote_requests;
+mod vote_routing;
 mod voting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,12 +29,18 @@ use jonquil_types::{
     SigningState, ValidatorIndex,
 };
 
+use self::certificate_backup::CertificateBackup;
 use self::disk_probe::DiskProbe;
-use self::liveness::{Liveness, RelayedVote};
+use self::heartbeats::Heartbeats;
+use self::liveness::Liveness;
 use self::misbehavior::Suspicions;
 use self::participation::ParticipationTable;
 use self::pending_change::PendingChange;
+use self::relay_monitor::RelayMonitor;
 use self::timeouts::OwnPauses;
+use self::vote_forwarding::VoteForwarding;
+use self::vote_requests::VoteRequests;
+use self::vote_routing::RelayedVote;
 use crate::context::Context;
 use crate::future_messages::FutureMessages;
 use crate::pipeline::BlockPipeline;
@@ -64,6 +76,8 @@ struct HeightState {
     proposal_due_at: Option<MonotonicTime>,
     /// The newest own vote, if it went through relays.
     relayed_vote: Option<RelayedVote>,
+    /// The peers that have been sent the prevote certificate of a round.
+    certificate_recipients: BTreeSet<(Round, ValidatorIndex)>,
     /// One piece of evidence per validator and height is enough.
     equivocators: BTreeSet<ValidatorIndex>,
 }
@@ -86,6 +100,11 @@ pub(crate) struct Consensus {
     /// The newest block with transactions in the last `FeeJob::Preparation`.
     prepared_parent_id: Option<BlockId>,
     liveness: Liveness,
+    heartbeats: Heartbeats,
+    vote_requests: VoteRequests,
+    relay_monitor: RelayMonitor,
+    vote_forwarding: VoteForwarding,
+    certificate_backup: CertificateBackup,
     own_pauses: OwnPauses,
     suspicions: Suspicions,
     vote_relay: VoteRelay,
@@ -104,6 +123,7 @@ impl HeightState {
             propose_deadline: context.now.monotonic,
             proposal_due_at: None,
             relayed_vote: None,
+            certificate_recipients: BTreeSet::new(),
             equivocators: BTreeSet::new(),
         }
     }
@@ -156,6 +176,11 @@ impl Consensus {
             future_messages: FutureMessages::default(),
             speeds,
             liveness: Liveness::default(),
+            heartbeats: Heartbeats::default(),
+            vote_forwarding: VoteForwarding::default(),
+            relay_monitor: RelayMonitor::default(),
+            vote_requests: VoteRequests::default(),
+            certificate_backup: CertificateBackup::default(),
             own_pauses: OwnPauses::default(),
             suspicions: Suspicions::default(),
             vote_relay,
@@ -166,6 +191,10 @@ impl Consensus {
         (self.speeds, self.vote_relay) = build_epoch_components(context);
         self.signer.enter_epoch(context.get_own_index(), context.get_history());
         self.future_messages = FutureMessages::default();
+        self.certificate_backup = CertificateBackup::default();
+        self.vote_forwarding = VoteForwarding::default();
+        self.relay_monitor = RelayMonitor::default();
+        self.heartbeats = Heartbeats::default();
         self.suspicions.enter_epoch();
         self.stop_height(context);
         self.proposals.clear();
@@ -272,7 +301,8 @@ impl Consensus {
         let optional_deadlines = [
             self.current.proposal_due_at,
             self.vote_relay.get_deadline(),
-            self.liveness.get_heartbeat_deadline(),
+            self.certificate_backup.get_deadline(),
+            self.heartbeats.get_deadline(),
         ];
         optional_deadlines.iter().flatten().chain(self.current.deadlines.values()).copied().min()
     }
@@ -327,6 +357,10 @@ impl Consensus {
 
     pub(crate) fn get_round_offset(&self) -> Round {
         self.current.machine.get_round_offset()
+    }
+
+    pub(crate) fn get_step(&self) -> Step {
+        self.current.machine.get_step()
     }
 
     fn get_round(&self) -> Round {

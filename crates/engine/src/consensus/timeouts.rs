@@ -100,14 +100,18 @@ impl Consensus {
         }
         let (round_offset, now) = (self.get_round_offset(), context.now.monotonic);
         let proposer = pipeline.get_chain().get_next_schedule().get_proposer(round_offset);
-        let is_monitored = round_offset < FIRST_PLAIN_ROUND && proposer != context.get_own_index();
+        // The heartbeats of a proposer without a link to this validator are not forwarded.
+        let is_indirect = context.peers.is_voting_indirectly(proposer, context.get_certified_height())
+            && !context.is_session_refused(proposer);
+        let is_monitored =
+            round_offset < FIRST_PLAIN_ROUND && proposer != context.get_own_index() && !is_indirect;
         let disk_delay = context.proposal_disk_delay;
         let last_heard_at = context.peers.get_last_heard_time(proposer);
         let failed_at = if !is_monitored {
             MonotonicTime(u64::MAX)
         } else if context.peers.get_reachable()[proposer.to_usize()] {
             let due_at = self.current.parent_arrived_at + context.block_interval;
-            last_heard_at.max(due_at).max(self.own_pauses.last_ended_at)
+            context.peers.get_proposer_heard_time(proposer).max(due_at).max(self.own_pauses.last_ended_at)
                 + context.peers.get_proposer_silence_timeout(now)
                 + disk_delay
         } else {

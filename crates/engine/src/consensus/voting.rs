@@ -43,18 +43,19 @@ impl Consensus {
         if !parts.context.is_in_epoch(height) {
             return;
         }
+        self.record_relayed_votes(from, votes, parts.context);
         let is_deferred = self.defer_message(from, height, || Message::Votes(votes.to_vec()), parts);
         for &signed in votes {
             if signed.signer == parts.context.get_own_index() {
                 self.check_own_vote(&signed, parts);
                 self.record_returned_vote(from, signed);
-            } else {
-                parts.context.peers.record_vote(signed, parts.context.now.monotonic);
+            } else if parts.context.peers.record_vote(signed, parts.context.now.monotonic) {
+                self.vote_forwarding.forward_vote(from, signed, parts.context);
             }
             if height < parts.pipeline.get_next_height() {
                 parts.pipeline.add_late_precommit(signed);
             } else if !is_deferred && !parts.pipeline.is_state_stale() {
-                self.count_vote(from, signed, parts);
+                self.count_vote(signed, parts);
             }
         }
     }
@@ -68,7 +69,7 @@ impl Consensus {
         }
     }
 
-    fn count_vote(&mut self, from: ValidatorIndex, signed: SignedVote, parts: &mut Parts) {
+    fn count_vote(&mut self, signed: SignedVote, parts: &mut Parts) {
         let height = signed.vote.height;
         self.push_input(height, Input::Vote(signed), parts);
         if self.get_plausible_rounds(height).contains(&signed.vote.round) {
@@ -79,10 +80,21 @@ impl Consensus {
         {
             parts.context.quarantine_peer(signed.signer, Misbehavior::InvalidBlockVote);
         }
-        // The answer counts against the signer's rate limit, which a relay must not use up.
-        if from == signed.signer && height == self.current.height {
+        if height == self.current.height {
             self.answer_nil_precommit(signed, parts.context);
         }
+    }
+
+    pub(crate) fn handle_peer_certificate(
+        &mut self,
+        from: ValidatorIndex,
+        certificate: Certificate,
+        parts: &mut Parts,
+    ) {
+        if parts.context.is_group_peer(from) {
+            self.certificate_backup.record_delivery(&certificate.vote);
+        }
+        self.handle_certificate(certificate, parts);
     }
 
     pub(crate) fn handle_certificate(&mut self, certificate: Certificate, parts: &mut Parts) {
@@ -134,8 +146,9 @@ impl Consensus {
                 }
             }
             Output::Decided(certificate) => {
-                let has_child =
-                    self.proposals.iter().any(|signed| signed.proposal.height > certificate.vote.height);
+                let Vote { height, round, .. } = certificate.vote;
+                parts.context.peers.record_missed_votes(height, round, parts.context.now.monotonic);
+                let has_child = self.proposals.iter().any(|signed| signed.proposal.height > height);
                 if parts.context.record_commit_certificate(&certificate) && !has_child {
                     super::liveness::send_commit_to_next_proposer(&certificate, parts);
                 }
@@ -149,6 +162,11 @@ impl Consensus {
         self.current.deadlines.clear();
         if round > self.current.machine.get_first_round() {
             parts.context.metrics.failed_rounds += 1;
+            parts.context.peers.record_missed_votes(
+                self.current.height,
+                round - 1,
+                parts.context.now.monotonic,
+            );
             self.report_split_results(round - 1, parts.context);
             let position = (self.current.height, self.get_round());
             self.retain_proposals(|proposal| (proposal.height, proposal.round) >= position, parts);

@@ -247,14 +247,26 @@ impl Engine {
             }
             Message::ProcessingTime { micros } => consensus.get_speeds_mut().record_report(from, micros),
             Message::Certificate(certificate) => {
-                self.call_consensus(|it, parts| it.handle_certificate(certificate, parts));
+                self.call_consensus(|it, parts| it.handle_peer_certificate(from, certificate, parts));
+                self.sync.send_requests(&self.pipeline, &mut self.context);
+            }
+            Message::RelayCertificate(certificate) => {
+                self.call_consensus(|it, parts| it.handle_relay_certificate(certificate, parts));
                 self.sync.send_requests(&self.pipeline, &mut self.context);
             }
             Message::CatchingUp => context.peers.set_catching_up(from, true, context.now.monotonic),
             Message::ProposerHeartbeat => {}
             Message::ProposalEvidence(proposals) => consensus.handle_proposal_evidence(*proposals, context),
             Message::Stopping => context.peers.get_peer_mut(from).is_stopping = true,
-            Message::RelayFailure => consensus.handle_relay_failure(from),
+            Message::RelayFailure => consensus.handle_relay_failure(from, context),
+            Message::RelayHeartbeat => consensus.relay_heartbeat(from, context),
+            Message::ForwardedHeartbeat(proposer) => {
+                consensus.handle_forwarded_heartbeat(from, proposer, context)
+            }
+            Message::ForwardingRequest(signers) => {
+                consensus.handle_forwarding_request(from, &signers, context)
+            }
+            Message::VoteRequest(request) => consensus.answer_vote_request(from, request, context),
             Message::Status(progress) => {
                 context.peers.set_catching_up(from, false, context.now.monotonic);
                 context.peers.get_peer_mut(from).progress = progress;
@@ -420,9 +432,8 @@ impl Engine {
         if self.sync.update_shedding(&self.pipeline, &mut self.context) {
             self.send_status(self.context.peers.list_all_connected());
         }
+        self.call_consensus(Consensus::maintain_liveness);
         let Self { context, consensus, sync, .. } = self;
-        context.peers.expire_silent_peers(context.now.monotonic - context.config.consensus.silence_timeout);
-        consensus.maintain_liveness(context.is_shedding, context);
         consensus.maintain_quarantine(context);
         context.send_delay_probes();
         context.update_allowed_peers();

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use jonquil_types::limits::{MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::metrics::{AdmissionMetrics, QuarantineMetrics, RemovalMetrics, VoteLogMetrics};
+use jonquil_types::metrics::{
+    AdmissionMetrics, ConsensusMetrics, QuarantineMetrics, RemovalMetrics, VoteLogMetrics,
+};
 use jonquil_types::{Counters, EngineStatus, NodePhase, Round, ValidatorContact, scale_block_count};
 
 use super::Engine;
@@ -154,6 +156,18 @@ impl Engine {
         AdmissionMetrics {
             unpayable_txs: ingress.unpayable_count,
             admission_rate_limit: admission_rate as u64 / TYPICAL_WORK,
+        }
+        .add_counters(&mut counters);
+        let (missing_voters, reachable) =
+            (consensus.list_missing_voters(context), context.peers.get_reachable());
+        ConsensusMetrics {
+            consensus_step: consensus.get_step() as u64,
+            consensus_missing_voters: missing_voters.len() as u64,
+            consensus_missing_reachable_voters: missing_voters
+                .iter()
+                .filter(|voter| reachable[voter.to_usize()])
+                .count() as u64,
+            consensus_recovery_packets: context.recovery_budget.get_spent_packet_count(),
         }
         .add_counters(&mut counters);
         QuarantineMetrics { quarantined_peers: self.get_peer_table().quarantined_peers.len() as u64 }

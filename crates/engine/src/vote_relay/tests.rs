@@ -18,28 +18,60 @@ fn enqueue_from(relay: &mut VoteRelay, signer: u16, vote: Vote) {
 }
 
 #[test]
-fn only_common_votes_for_large_groups_use_reachable_relays() {
+fn only_large_groups_use_reachable_relays() {
     let reachable: Vec<_> = (0..100).map(|index| index != 10 && index < 80).collect();
-    let route = build_relay(100).route_vote(&PREVOTE, true, &reachable, &[false; 100]);
+    let route = build_relay(100).route_vote(&PREVOTE, &reachable, &[false; 100]);
     assert_eq!(route.relays, [11, 22, 35, 47, 60, 72].map(ValidatorIndex));
     assert_eq!(route.direct, Vec::from_iter((75..100).map(ValidatorIndex)));
-    assert_eq!(build_relay(100).route_vote(&PREVOTE, false, &reachable, &[false; 100]).direct.len(), 99);
 }
 
 #[test]
-fn fallbacks_add_relays_to_the_usual_ones_for_a_while() {
+fn reports_of_over_a_third_of_a_group_add_relays_to_the_usual_ones_for_a_while() {
     let (mut relay, reachable) = (build_relay(100), [true; 100]);
-    let usual_relays = relay.route_vote(&PREVOTE, true, &reachable, &[false; 100]).relays;
-    (17..33).for_each(|reporter| relay.record_failure(ValidatorIndex(reporter), Height(1)));
-    assert_eq!(relay.route_vote(&PREVOTE, true, &reachable, &[false; 100]).relays, usual_relays);
-    for expected_count in [16, 24, 24] {
-        (0..9).for_each(|reporter| relay.record_failure(ValidatorIndex(reporter), PREVOTE.height));
-        let relays = relay.route_vote(&PREVOTE, true, &reachable, &[false; 100]).relays;
-        assert_eq!(relays.len(), expected_count);
-        assert!(usual_relays.iter().all(|usual| relays.contains(usual)));
-    }
+    let usual_relays = relay.route_vote(&PREVOTE, &reachable, &[false; 100]).relays;
+    assert!((17..33).all(|reporter| !relay.record_failure(ValidatorIndex(reporter), Height(0))));
+    assert_eq!(relay.route_vote(&PREVOTE, &reachable, &[false; 100]).relays, usual_relays);
+    assert_eq!(
+        (0..25).find(|reporter| relay.record_failure(ValidatorIndex(*reporter), PREVOTE.height)),
+        Some(8)
+    );
+    let relays = relay.route_vote(&PREVOTE, &reachable, &[false; 100]).relays;
+    assert_eq!(relays.len(), 24);
+    assert!(usual_relays.iter().all(|usual| relays.contains(usual)));
     let later_vote = Vote { height: PREVOTE.height + EXTRA_RELAY_WINDOWS * 2, ..PREVOTE };
-    assert_eq!(relay.route_vote(&later_vote, true, &reachable, &[false; 100]).relays.len(), 8);
+    assert_eq!(relay.route_vote(&later_vote, &reachable, &[false; 100]).relays.len(), 8);
+}
+
+#[test]
+fn each_group_gets_a_certificate_through_six_members_that_are_not_its_relays() {
+    for count in [100, 400] {
+        let (mut relay, reachable) = (build_relay(count), vec![true; count]);
+        let relays = relay.route_vote(&PREVOTE, &reachable, &vec![false; count]).relays;
+        let mut backups = std::collections::BTreeSet::new();
+        for own_index in &relays {
+            relay.own_index = *own_index;
+            backups.extend(relay.choose_backups(&PREVOTE, &relays, &reachable));
+        }
+        assert!(relays.iter().all(|relay| !backups.contains(relay)));
+        for group in relay.topology.get_groups() {
+            assert_eq!(
+                group.iter().filter(|member| backups.contains(member)).count(),
+                6,
+                "{count} validators"
+            );
+        }
+    }
+}
+
+#[test]
+fn large_set_forwards_nil_votes_once_they_fail_the_step_and_once_any_quorum_has_voted() {
+    let (mut relay, nil) = (build_relay(400), Vote { ballot: Ballot::Prevote(None), ..PREVOTE });
+    let forwards_votes = |signer: &u16| {
+        enqueue_from(&mut relay, *signer, if (200..250).contains(signer) { PREVOTE } else { nil });
+        relay.take_due_votes(NOW).is_some()
+    };
+    assert_eq!(Vec::from_iter((0..400).filter(forwards_votes)), [133, 266, 316]);
+    assert_eq!(relay.pop_certificate().map(|it| (it.vote, it.signatures.len())), Some((nil, 267)));
 }
 
 #[test]
@@ -49,8 +81,7 @@ fn quorum_is_forwarded_at_once_and_other_votes_after_a_delay() {
     enqueue_from(&mut relay, 70, Vote { height: Height(9), ..PREVOTE });
     assert_eq!(relay.take_due_votes(NOW), None);
     enqueue_from(&mut relay, 66, PREVOTE);
-    let (members, votes) = relay.take_due_votes(NOW).unwrap();
-    assert_eq!((members.len(), votes.len()), (24, 67));
+    assert_eq!(relay.take_due_votes(NOW).unwrap().len(), 67);
     enqueue_from(&mut relay, 67, PREVOTE);
     assert_eq!(relay.get_deadline(), None);
     enqueue_from(&mut relay, 67, Vote { height: Height(6), ..PREVOTE });
@@ -60,7 +91,7 @@ fn quorum_is_forwarded_at_once_and_other_votes_after_a_delay() {
 #[test]
 fn avoided_validators_relay_only_if_their_group_has_no_others() {
     let is_avoided: Vec<_> = (0..100).map(|index| index == 10 || index >= 75).collect();
-    let route = build_relay(100).route_vote(&PREVOTE, true, &[true; 100], &is_avoided);
+    let route = build_relay(100).route_vote(&PREVOTE, &[true; 100], &is_avoided);
     assert_eq!(route.relays, [11, 22, 35, 47, 60, 72, 85, 97].map(ValidatorIndex));
     assert_eq!(route.direct, []);
 }

@@ -10,7 +10,7 @@ mod stalls;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use jonquil_engine::{ChallengeAnswer, Message};
+use jonquil_engine::{ChallengeAnswer, Event, Message};
 use jonquil_types::testing::derive_validator_key;
 use jonquil_types::*;
 use rand::{RngExt, SeedableRng};
@@ -120,7 +120,9 @@ fn votes_whose_heights_commit_during_the_fsync_are_not_retransmitted() {
     assert_eq!(list_vote_heights(&mut node, 3), [0; 0]);
     node.is_vote_log_paused = false;
     assert_eq!(list_vote_heights(&mut node, 3), [1, 2, 3]);
-    assert_eq!(list_vote_heights(&mut node, 3), [3]);
+    node.sent_votes.clear();
+    node.handle_event(Event::PeerConnected(PEERS[0]));
+    assert_eq!(BTreeSet::from_iter(node.sent_votes.iter().map(|vote| vote.height.0)), [3].into());
 }
 
 #[test]

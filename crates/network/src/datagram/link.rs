@@ -47,7 +47,8 @@ pub struct LinkCounters {
 
 struct SentFrame {
     number: u64,
-    frame: Bytes,
+    /// `None` if it is not resent.
+    frame: Option<Bytes>,
     wire_bytes: usize,
     packet_bytes: usize,
     /// The send time of its last packet.
@@ -187,7 +188,7 @@ impl Link {
         }
         self.unacknowledged_frames.push_back(SentFrame {
             number: position.frame_number,
-            frame: frame.clone(),
+            frame: Some(frame.clone()),
             wire_bytes,
             packet_bytes: layout.get_packet_bytes(),
             sent_at: self.reachability.get_last_send_time(),
@@ -195,6 +196,13 @@ impl Link {
         self.flight_bytes += wire_bytes;
         self.counters.sent_frames += 1;
         true
+    }
+
+    /// Exempts the frame that [`Self::send_frame`] has just accepted from the resend over TCP.
+    pub fn cancel_last_resend(&mut self) {
+        if let Some(sent) = self.unacknowledged_frames.back_mut() {
+            sent.frame = None;
+        }
     }
 
     /// Returns the number for a frame that the caller sends over TCP. Until the peer has it, no frame is accepted.
@@ -379,10 +387,14 @@ impl Link {
 
     /// Returns a frame that the caller must send over TCP, with its number.
     pub fn take_expired_frame(&mut self, now: Instant) -> Option<(u64, Bytes)> {
-        self.get_expiry_time().filter(|expires_at| *expires_at <= now)?;
-        let sent = self.unacknowledged_frames.pop_front()?;
-        self.flight_bytes -= sent.wire_bytes;
-        self.counters.resent_frames += 1;
-        Some((sent.number, sent.frame))
+        loop {
+            self.get_expiry_time().filter(|expires_at| *expires_at <= now)?;
+            let sent = self.unacknowledged_frames.pop_front()?;
+            self.flight_bytes -= sent.wire_bytes;
+            if let Some(frame) = sent.frame {
+                self.counters.resent_frames += 1;
+                return Some((sent.number, frame));
+            }
+        }
     }
 }

@@ -192,6 +192,17 @@ fn parity_grows_to_the_observed_bursts_and_shrinks_again() {
 }
 
 #[test]
+fn lost_frame_without_a_resend_does_not_hold_back_the_next_resend() {
+    let mut pair = LinkPair::new();
+    pair.drop_packets(0..6);
+    pair.send_frame(1).unwrap();
+    pair.links[SENDER].cancel_last_resend();
+    let frame = pair.send_frame(2).unwrap();
+    pair.assert_delivered_once(vec![frame]);
+    assert_eq!(pair.links[SENDER].take_counters().resent_frames, 1);
+}
+
+#[test]
 fn scattered_loss_adds_no_parity() {
     let (mut pair, mut packet_indexes) = (LinkPair::new(), 0..);
     pair.path = Box::new(move |side, _, _| {

@@ -77,7 +77,9 @@ impl Verification {
     pub fn cache_message(&mut self, event: &Event) -> usize {
         let Event::Message { message, .. } = event else { return 0 };
         match message.as_message() {
-            Message::Certificate(certificate) => self.cache_certificate(certificate),
+            Message::Certificate(certificate) | Message::RelayCertificate(certificate) => {
+                self.cache_certificate(certificate)
+            }
             Message::SyncResponse(SyncResponse::Block(certified)) => {
                 self.cache_certificate(&certified.certificate)
             }
