@@ -24,6 +24,8 @@ const MAX_VOTES_PER_STEP: u8 = 3;
 /// Relays that withhold votes multiply the relays by `MAX_RELAY_SET_COUNT` for this many windows. With a third
 /// Byzantine, two relays both withhold in one of 9 groups, and six in one of 729.
 const EXTRA_RELAY_WINDOWS: u64 = 64;
+/// The same in a large set, unless the last extra relays ended within `EXTRA_RELAY_WINDOWS`.
+const FIRST_EXTRA_RELAY_WINDOWS: u64 = 8;
 const MAX_RELAY_SET_COUNT: usize = 3;
 /// The groups to which a relay sends each certificate. With two relays and a third Byzantine, all six paths into a group
 /// fail in 3% of the steps.
@@ -141,7 +143,15 @@ impl VoteRelay {
         let is_confirmed = group.iter().filter(is_recent).count() > group.len() / 3;
         if is_confirmed {
             self.failure_heights.fill(None);
-            self.extra_relays_end_height = height + EXTRA_RELAY_WINDOWS * self.height_window;
+            let end_height = self.extra_relays_end_height;
+            let is_repeated = end_height > Height(0)
+                && (end_height..end_height + EXTRA_RELAY_WINDOWS * self.height_window).contains(&height);
+            let window_count = if is_repeated || !self.is_large_set() {
+                EXTRA_RELAY_WINDOWS
+            } else {
+                FIRST_EXTRA_RELAY_WINDOWS
+            };
+            self.extra_relays_end_height = end_height.max(height + window_count * self.height_window);
         }
         is_confirmed
     }
@@ -172,6 +182,9 @@ impl VoteRelay {
                 route.direct.extend(group.iter().filter(|member| **member != self.own_index));
                 continue;
             }
+            // Between the groups of a large set, extra relays on both sides would multiply the frames by nine.
+            let set_count =
+                if self.is_large_set() && !group.contains(&self.own_index) { 1 } else { set_count };
             // The first set comes first, so that senders agree on it whether or not they have added the others.
             for slot in 0..self.relay_count * set_count {
                 let (set, rank) = (slot / self.relay_count, slot % self.relay_count);

@@ -36,6 +36,8 @@ const MIN_TICK: Duration = Duration::from_millis(1);
 const MAX_TICK: Duration = Duration::from_secs(10);
 /// What has found the `RecoveryBudget` empty tries again after this long.
 const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Replies to pulls may exceed the `RecoveryBudget` by half of the bytes that commit, with this burst.
+const MAX_REPLY_CREDIT_BYTES: usize = 4 << 20;
 const MAX_UNSCALED_VALIDATOR_COUNT: f64 = 100.0;
 /// The signature of one random batch is verified per this many relayed bytes, so a relay spends about this much
 /// of other origins' shares before it is convicted.
@@ -140,6 +142,7 @@ pub struct Gossip {
     stream_deadlines: BTreeSet<(MonotonicTime, ValidatorIndex)>,
     /// Pulls and direct trailing batches wait for it.
     budget: RecoveryBudget,
+    reply_credit_bytes: usize,
     rng: ChaCha8Rng,
 }
 
@@ -155,6 +158,7 @@ impl Gossip {
             streams: (0..validator_count).map(|_| Stream::default()).collect(),
             stream_deadlines: BTreeSet::new(),
             budget: RecoveryBudget::for_gossip(),
+            reply_credit_bytes: MAX_REPLY_CREDIT_BYTES,
             rng: ChaCha8Rng::seed_from_u64(seed),
             statistics: Statistics::default(),
             membership,
@@ -178,6 +182,8 @@ impl Gossip {
     /// call. Call it after each commit.
     pub fn refund_relay_bytes(&mut self, byte_count: u64, now: MonotonicTime) {
         self.relay.quota.refund_bytes(byte_count, now);
+        self.reply_credit_bytes =
+            (self.reply_credit_bytes + byte_count as usize / 2).min(MAX_REPLY_CREDIT_BYTES);
     }
 
     /// Yields, in order, the own transactions that are queued, not settled, or possibly still in transit.
@@ -245,6 +251,13 @@ impl Gossip {
             let stream = &mut streams[from.to_usize()];
             stream.record_silence(context.now);
             stream_deadlines.extend(stream.schedule_timeout().map(|deadline| (deadline, from)));
+        }
+        if let GossipMessage::Reply(batches) = &message
+            && streams[from.to_usize()].take_pending_pull()
+        {
+            let byte_count: usize = batches.iter().map(|batch| batch.get_size()).sum();
+            self.budget.charge_reply(byte_count.saturating_sub(self.reply_credit_bytes), now.monotonic);
+            self.reply_credit_bytes = self.reply_credit_bytes.saturating_sub(byte_count);
         }
         let mut message_digests = BTreeSet::new();
         for batch in message.get_batches().iter().take(MAX_MESSAGE_ITEMS) {

@@ -79,6 +79,8 @@ pub(crate) struct Stream {
     gaps: Vec<Gap>,
     /// No pull is sent before this time.
     next_pull_at: MonotonicTime,
+    /// Pulls without a reply, up to `MAX_PULL_COUNT`.
+    pending_pull_count: u8,
     /// When the origin's own notice of its silence last arrived.
     silence_noticed_at: Option<MonotonicTime>,
     held: BTreeMap<Digest, HeldBatch>,
@@ -138,6 +140,13 @@ impl Stream {
     pub(crate) fn record_silence(&mut self, now: MonotonicTime) {
         self.silence_noticed_at = Some(now);
         self.gaps.iter_mut().filter(|gap| gap.pull_count == 0).for_each(|gap| gap.pull_at = now);
+    }
+
+    /// Returns whether a reply is expected. Any other one is not charged, so an origin cannot use up the budget unasked.
+    pub(crate) fn take_pending_pull(&mut self) -> bool {
+        let count = self.pending_pull_count;
+        self.pending_pull_count = count.saturating_sub(1);
+        count > 0
     }
 
     fn add_gap(&mut self, gap: Gap) {
@@ -266,6 +275,7 @@ impl Stream {
         if context.reachable[origin.to_usize()] {
             budget.spend_packets(1 + RETRY_PACKET_COUNT * retry_count, now);
         }
+        self.pending_pull_count = (self.pending_pull_count + 1).min(MAX_PULL_COUNT);
         context.statistics.gossip_pulls += 1;
         let released_digests = self.released.digests.iter().copied().take(PULL_RELEASED_COUNT).collect();
         let pull = Pull { digests, includes_predecessors, released_digests };

@@ -8,6 +8,8 @@ use std::time::Duration;
 use crate::{MonotonicTime, TokenBucket};
 
 const BURST_DURATION: Duration = Duration::from_millis(500);
+/// Bounds how long the replies of a Byzantine peer block the budget after its last one.
+const MAX_REPLY_DEBT: Duration = Duration::from_secs(4);
 const PACKET_BYTES: usize = 1400;
 
 /// The unit is a packet, of a sent frame or of its expected reply. Consensus and gossip each own a share, so that
@@ -50,6 +52,13 @@ impl RecoveryBudget {
     pub fn spend_packets(&mut self, packet_count: usize, now: MonotonicTime) {
         self.spent_packet_count += packet_count as u64;
         self.bucket.add_cost(Duration::from_secs(packet_count as u64) / self.packets_per_second, now);
+    }
+
+    /// Charges a reply whose size was unknown at its request.
+    pub fn charge_reply(&mut self, byte_count: usize, now: MonotonicTime) {
+        let max_count =
+            (MAX_REPLY_DEBT.saturating_sub(self.bucket.get_debt(now)) * self.packets_per_second).as_secs();
+        self.spend_packets((byte_count / PACKET_BYTES).min(max_count as usize), now);
     }
 
     pub fn get_spent_packet_count(&self) -> u64 {

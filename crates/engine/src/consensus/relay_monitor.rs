@@ -22,8 +22,12 @@ const QUEUE_DELAY_FACTOR: u32 = 4;
 const MIN_LIVENESS_DELAY: Duration = Duration::from_millis(300);
 /// The later heights that must have committed.
 const MIN_LATER_HEIGHT_COUNT: u64 = 1;
+/// In a large set, a relay on a starved host or one that has just started is often that late, and more relays cost most.
+/// It replaces `MIN_LIVENESS_DELAY` there, and a report needs several failed steps without any sign of a queue.
+const LARGE_SET_LIVENESS_DELAY: Duration = Duration::from_millis(800);
+const LARGE_SET_FAILURE_COUNT: usize = 2;
 /// Only the steps within this many windows of the next height are recorded.
-const WINDOW_COUNT: u64 = 3;
+const WINDOW_COUNT: u64 = 6;
 
 struct Step {
     position: (Height, VoteKind),
@@ -39,6 +43,8 @@ pub(super) struct RelayMonitor {
     forwarders: BTreeMap<(Height, VoteKind), BTreeSet<ValidatorIndex>>,
     /// How much later than `MAX_VOTE_DELAY` the first relay delivered each of the last steps. A withheld step gives no sample.
     queue_delays: [Duration; 5],
+    /// The heights of the recent steps that the relays have withheld.
+    failed_heights: Vec<Height>,
     next_report_height: Height,
 }
 
@@ -91,20 +97,36 @@ impl RelayMonitor {
     }
 
     /// Returns whether a report is due, at most once per two windows. Call it on each tick.
-    pub(super) fn take_failure(&mut self, next_height: Height, context: &Context) -> bool {
+    pub(super) fn take_failure(
+        &mut self,
+        next_height: Height,
+        is_large_set: bool,
+        context: &Context,
+    ) -> bool {
         self.forwarders.retain(|(height, _), _| is_recorded(*height, next_height, context));
         self.steps.retain(|step| is_recorded(step.position.0, next_height, context));
-        let has_failed = |step: &mut Step| {
+        let (liveness_delay, min_failure_count) = if is_large_set {
+            (LARGE_SET_LIVENESS_DELAY, LARGE_SET_FAILURE_COUNT)
+        } else {
+            (MIN_LIVENESS_DELAY, 1)
+        };
+        let has_failed = |step: &Step| {
             let is_alive = |relay: &ValidatorIndex| {
                 context.peers.get_reachable()[relay.to_usize()]
-                    && context.peers.get_last_heard_time(*relay) >= step.voted_at + MIN_LIVENESS_DELAY
+                    && context.peers.get_last_heard_time(*relay) >= step.voted_at + liveness_delay
             };
             next_height > step.position.0 + MIN_LATER_HEIGHT_COUNT && step.relays.iter().all(is_alive)
         };
-        let step_count = self.steps.len();
-        self.steps.retain_mut(|step| !has_failed(step));
-        let is_due = self.steps.len() < step_count && next_height >= self.next_report_height;
+        self.failed_heights.retain(|height| is_recorded(*height, next_height, context));
+        self.failed_heights
+            .extend(self.steps.iter().filter(|step| has_failed(step)).map(|step| step.position.0));
+        self.steps.retain(|step| !has_failed(step));
+        if is_large_set && self.get_relay_timeout() > MIN_RELAY_TIMEOUT + MAX_VOTE_DELAY {
+            self.failed_heights.clear();
+        }
+        let is_due = self.failed_heights.len() >= min_failure_count && next_height >= self.next_report_height;
         if is_due {
+            self.failed_heights.clear();
             self.next_report_height = next_height + 2 * context.height_window;
         }
         is_due

@@ -154,7 +154,9 @@ impl Consensus {
 
     pub(super) fn report_relay_failure(&mut self, context: &mut Context) {
         let height = self.current.height;
-        if self.relay_monitor.take_failure(height, context) && !self.vote_relay.has_extra_relays(height) {
+        if self.relay_monitor.take_failure(height, self.vote_relay.is_large_set(), context)
+            && !self.vote_relay.has_extra_relays(height)
+        {
             self.handle_relay_failure(context.get_own_index(), context);
             context.send_recovery_message(context.peers.list_connected(), Message::RelayFailure, 0);
         }

@@ -43,6 +43,22 @@ fn reports_of_over_a_third_of_a_group_add_relays_to_the_usual_ones_for_a_while()
 }
 
 #[test]
+fn large_set_adds_relays_only_to_the_own_group_and_briefly_at_first() {
+    let (mut relay, reachable) = (build_relay(400), [true; 400]);
+    for (start, window_count) in [(5, FIRST_EXTRA_RELAY_WINDOWS), (30, EXTRA_RELAY_WINDOWS)] {
+        assert!((25..50).any(|reporter| relay.record_failure(ValidatorIndex(reporter), Height(start))));
+        let count_relays = |height| {
+            relay
+                .route_vote(&Vote { height: Height(height), ..PREVOTE }, &reachable, &[false; 400])
+                .relays
+                .len()
+        };
+        let end = start + 2 * window_count;
+        assert_eq!([end - 1, end].map(count_relays), [6 + 15 * 2, 16 * 2]);
+    }
+}
+
+#[test]
 fn each_group_gets_a_certificate_through_six_members_that_are_not_its_relays() {
     for count in [100, 400] {
         let (mut relay, reachable) = (build_relay(count), vec![true; count]);
