@@ -57,9 +57,24 @@ Signed heartbeats through relays were not built: two Byzantine relays in a row w
 The last column includes the [region skip](region-skip.md), and precedes the adaptive timeout. Its evidence for more relays needed three later heights and 400 ms, which
 are now one and 300. **At 160 validators a failed round took 60 to 90 ms longer than before.** The hops of its votes through two relays are the likely cause, which is not isolated.
 
+## 400 real validators
+
+The first run on 100 machines collapsed as the load began; so did the earlier release there, already while idle. The new metrics showed two causes that no simulation had:
+
+- **Extra relays without a fault.** Relays that were late at the start passed the evidence at 98% of the validators. Six on both sides of each pair of groups gave
+  1,200 relay frames a second instead of 170, and about 4.8 MB/s per idle validator. A large set now needs two steps, 800 ms and no sign of a queue, adds relays only in the signer's
+  group, and at first for `8 W` heights.
+- **The budget counted pulls, not bytes.** The stall had 49 pulls and 5.2 MB a second per validator, with 141 duplicate batches. Replies now count by size.
+
+**That weakens the defence in large sets.** At 160 validators, `dropping-relay` gives 394 / 699 and `withheld-votes` 607 / 3,002 with a gap of 2,085, against the
+table above. `proposer-freeze` gives 281 / 655, 469, and the outage 371 / 996, 687 with one failed round instead of seven. Six relays on both sides after a *repeated* report would restore
+the steady state, once a cluster has shown that the evidence is no longer false.
+
+A model reviewer found three ways to starve the budget, all fixed: a replayed certificate of nil precommits, an unlimited debt, and one origin's large reply.
+
 ## The bound of each retry
 
-*Budget* is the 600 packets/s of consensus or the 300 of gossip, each with a burst of 0.5 s. It counts payload packets, without parity and acknowledgements.
+*Budget* is the 600 packets/s of consensus or the 300 of gossip, each with a burst of 0.5 s and a debt of at most 1 s. It counts payload packets, without parity and acknowledgements.
 
 | What | Bound per validator |
 |---|---|
@@ -70,13 +85,13 @@ are now one and 300. **At 160 validators a failed round took 60 to 90 ms longer 
 | Answers to both | 20 a second per requester |
 | Bypass of relays | Once per own vote: at most 149 frames, or 24 and two per group. Charged, never refused |
 | Certificate to backups | Three per relay and step. A backup forwards within the budget |
-| Relay failure report | One broadcast per `2 W` heights, and none while the extra relays last. Budget. They triple the relays for `64 W` heights |
+| Relay failure report | One broadcast per `2 W` heights, and none while the extra relays last. Budget. They triple the relay frames for `64 W` heights, in a large set at first for `8 W` |
 | Prevote certificate | Once per round and nil voter, in a large set by about eight senders. To the next proposer by about eight beyond `f` |
 | Commit certificate to the next proposer | About eight senders per height |
 | Votes for a peer without a link | One request per intermediary and second, within the budget. An intermediary forwards 1,000 votes a second |
 | Own votes on a new connection | One frame |
 | Delay probe | One per 50 ms. Those to returning peers take a quarter of the available budget |
-| Gossip pull | Budget: one packet, and two more for each retry. Five a second per origin, nine per gap. Replies: four per batch and peer, 16 MB/s in all |
+| Gossip pull | Budget: one packet, and two more for each retry. A reply beyond half of the committed bytes takes up to 30 packets, and a larger one pauses its origin for 4 s. Five a second per origin, nine per gap. Replies: four per batch and peer, 16 MB/s in all |
 | Trailing batches | Three through relays, and one direct frame per peer within the budget |
 | Gossip backup; detour | A quarter of the bytes; two copies per unreachable group of up to three, within the relay's quota |
 | Announcement pull | One outstanding per block; each voter once, or with a timeout that grows eightfold for a certified block |
@@ -99,5 +114,5 @@ These still grow with the set, though only at a validator that starts or restore
 
 - Consensus packets do not precede bulk ones in the host's outbound queue.
 - With over 150 validators in groups of one, every validator still asks the slowest voter itself.
-- A group member that forges gaps can use up the gossip budget. Repair then covers the missing batches.
+- A group member that forges gaps, or many Byzantine origins, can use up the gossip budget. Repair then covers the missing batches.
 - A validator without a link to a proposer is left out of that proposer's certificates.

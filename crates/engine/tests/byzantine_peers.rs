@@ -34,6 +34,25 @@ fn relayed_nil_precommits_do_not_use_up_the_rate_limit_of_their_signer() {
     );
 }
 
+#[test]
+fn backup_forwards_a_replayed_certificate_once_and_nil_precommits_never() {
+    for (ballot, expected_count) in [(Ballot::Prevote(None), 1), (Ballot::Precommit(None), 0)] {
+        let mut fixture = Fixture::new(12);
+        let certificate = fixture.sign_certificate(Vote { height: Height(1), round: Round(0), ballot });
+        let mut forwarded_count = 0;
+        for step in 1..=3 {
+            fixture.deliver_message(11, Message::RelayCertificate(certificate.clone()));
+            let now = Now { monotonic: MonotonicTime(step * 20_000), ..Now::default() };
+            fixture.engine.handle_event(Event::Timeout, now);
+            let actions = fixture.engine.drain_actions().into_iter();
+            forwarded_count += actions
+                .filter(|it| matches!(it, Action::Send { message: Message::Certificate(_), .. }))
+                .count();
+        }
+        assert_eq!(forwarded_count, expected_count, "{ballot:?}");
+    }
+}
+
 /// The receivers of an oversized batch would quarantine the honest relay.
 #[test]
 fn group_votes_are_forwarded_in_batches_that_verify() {

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use jonquil_types::{
     Committee, Counters, MonotonicTime, Now, RecoveryBudget, SigningKey, Topology, Transaction,
-    ValidatorIndex,
+    ValidatorIndex, count_packets,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -38,6 +38,8 @@ const MAX_TICK: Duration = Duration::from_secs(10);
 const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Replies to pulls may exceed the `RecoveryBudget` by half of the bytes that commit, with this burst.
 const MAX_REPLY_CREDIT_BYTES: usize = 4 << 20;
+/// The most that one reply takes from the budget. Its own origin bears the rest, by a pause of the pulls.
+const MAX_REPLY_PACKET_COUNT: usize = 30;
 const MAX_UNSCALED_VALIDATOR_COUNT: f64 = 100.0;
 /// The signature of one random batch is verified per this many relayed bytes, so a relay spends about this much
 /// of other origins' shares before it is convicted.
@@ -256,7 +258,11 @@ impl Gossip {
             && streams[from.to_usize()].take_pending_pull()
         {
             let byte_count: usize = batches.iter().map(|batch| batch.get_size()).sum();
-            self.budget.charge_reply(byte_count.saturating_sub(self.reply_credit_bytes), now.monotonic);
+            let packet_count = count_packets(byte_count.saturating_sub(self.reply_credit_bytes));
+            self.budget.spend_packets(packet_count.min(MAX_REPLY_PACKET_COUNT), now.monotonic);
+            if packet_count > MAX_REPLY_PACKET_COUNT {
+                streams[from.to_usize()].pause_pulls(now.monotonic);
+            }
             self.reply_credit_bytes = self.reply_credit_bytes.saturating_sub(byte_count);
         }
         let mut message_digests = BTreeSet::new();

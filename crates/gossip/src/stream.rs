@@ -149,6 +149,10 @@ impl Stream {
         count > 0
     }
 
+    pub(crate) fn pause_pulls(&mut self, now: MonotonicTime) {
+        self.next_pull_at = now + HOLD_TIMEOUT;
+    }
+
     fn add_gap(&mut self, gap: Gap) {
         if !self.contains_batch(gap.digest)
             && self.gaps.len() < MAX_GAP_COUNT

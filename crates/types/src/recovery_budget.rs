@@ -8,8 +8,8 @@ use std::time::Duration;
 use crate::{MonotonicTime, TokenBucket};
 
 const BURST_DURATION: Duration = Duration::from_millis(500);
-/// Bounds how long the replies of a Byzantine peer block the budget after its last one.
-const MAX_REPLY_DEBT: Duration = Duration::from_secs(4);
+/// What cannot be refused, such as a heartbeat, blocks the other senders for at most this long after it has ended.
+const MAX_DEBT: Duration = Duration::from_secs(1);
 const PACKET_BYTES: usize = 1400;
 
 /// The unit is a packet, of a sent frame or of its expected reply. Consensus and gossip each own a share, so that
@@ -51,14 +51,8 @@ impl RecoveryBudget {
 
     pub fn spend_packets(&mut self, packet_count: usize, now: MonotonicTime) {
         self.spent_packet_count += packet_count as u64;
-        self.bucket.add_cost(Duration::from_secs(packet_count as u64) / self.packets_per_second, now);
-    }
-
-    /// Charges a reply whose size was unknown at its request.
-    pub fn charge_reply(&mut self, byte_count: usize, now: MonotonicTime) {
-        let max_count =
-            (MAX_REPLY_DEBT.saturating_sub(self.bucket.get_debt(now)) * self.packets_per_second).as_secs();
-        self.spend_packets((byte_count / PACKET_BYTES).min(max_count as usize), now);
+        let cost = Duration::from_secs(packet_count as u64) / self.packets_per_second;
+        self.bucket.add_cost(cost.min(MAX_DEBT.saturating_sub(self.bucket.get_debt(now))), now);
     }
 
     pub fn get_spent_packet_count(&self) -> u64 {
@@ -75,9 +69,19 @@ mod tests {
         let mut budget = RecoveryBudget::for_consensus();
         for now in (0..=10_000).map(|milliseconds| MonotonicTime(milliseconds * 1000)) {
             if budget.has_capacity(now) {
-                budget.spend_packets(450, now);
+                budget.spend_packets(270, now);
             }
         }
-        assert_eq!(budget.get_spent_packet_count(), 14 * 450);
+        assert_eq!(budget.get_spent_packet_count(), 24 * 270);
+    }
+
+    #[test]
+    fn capacity_returns_within_a_second_after_any_debt() {
+        let mut budget = RecoveryBudget::for_consensus();
+        budget.spend_packets(100_000, MonotonicTime(0));
+        assert_eq!(
+            [400_000, 600_000].map(|micros| budget.has_capacity(MonotonicTime(micros))),
+            [false, true]
+        );
     }
 }

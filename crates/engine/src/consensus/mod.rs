@@ -26,7 +26,7 @@ use jonquil_consensus::{Input, RoundMachine, Step};
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
     BlockId, Height, MonotonicTime, Round, SignedChange, SignedProposal, SignedVote, SigningKey,
-    SigningState, ValidatorIndex,
+    SigningState, ValidatorIndex, Vote,
 };
 
 use self::certificate_backup::CertificateBackup;
@@ -78,6 +78,8 @@ struct HeightState {
     relayed_vote: Option<RelayedVote>,
     /// The peers that have been sent the prevote certificate of a round.
     certificate_recipients: BTreeSet<(Round, ValidatorIndex)>,
+    /// The subjects of the certificates that this validator has held as a backup.
+    backed_votes: BTreeSet<Vote>,
     /// One piece of evidence per validator and height is enough.
     equivocators: BTreeSet<ValidatorIndex>,
 }
@@ -124,6 +126,7 @@ impl HeightState {
             proposal_due_at: None,
             relayed_vote: None,
             certificate_recipients: BTreeSet::new(),
+            backed_votes: BTreeSet::new(),
             equivocators: BTreeSet::new(),
         }
     }

@@ -1,6 +1,6 @@
 //! Sends each own vote once, directly or through relays, serves as a relay, and bypasses relays that fail.
 
-use jonquil_types::{Certificate, MonotonicTime, SignedVote, ValidatorIndex, Vote, VoteKind};
+use jonquil_types::{Ballot, Certificate, MonotonicTime, SignedVote, ValidatorIndex, Vote, VoteKind};
 
 use super::{Consensus, HeightState, Parts};
 use crate::Message;
@@ -132,7 +132,10 @@ impl Consensus {
 
     pub(crate) fn handle_relay_certificate(&mut self, certificate: Certificate, parts: &mut Parts) {
         let vote = certificate.vote;
-        if self.get_height_mut(vote.height).is_some_and(|state| !state.has_certificate(&vote)) {
+        // A replay must not use up the budget. Nil precommits decide nothing, and no honest relay sends them.
+        let is_new =
+            |state: &mut HeightState| !state.has_certificate(&vote) && state.backed_votes.insert(vote);
+        if vote.ballot != Ballot::Precommit(None) && self.get_height_mut(vote.height).is_some_and(is_new) {
             self.certificate_backup.hold_certificate(&certificate, parts.context);
         }
         self.handle_certificate(certificate, parts);
