@@ -70,6 +70,8 @@ The first run on 100 machines collapsed as the load began; so did the earlier re
 table above. `proposer-freeze` gives 281 / 655, 469, and the outage 371 / 996, 687 with one failed round instead of seven. Six relays on both sides after a *repeated* report would restore
 the steady state, once a cluster has shown that the evidence is no longer false.
 
+A second run, on ideal links, was healthy for 27 s with 175 relay frames a second. After 133 kills it did not stall, but commits took about 1.3 s, and 35% was refused.
+
 A model reviewer found three ways to starve the budget, all fixed: a replayed certificate of nil precommits, an unlimited debt, and one origin's large reply.
 
 ## The bound of each retry

@@ -77,9 +77,9 @@ fn split_proposer_that_fails_no_round_is_skipped() {
 
 #[test]
 fn late_censor_that_fails_its_rounds_gets_no_turn_after_its_second_suspension() {
-    for seed in 0..3 {
+    for seed in 0..12 {
         let options = format!("--validators 7 --behavior censoring-proposal --seed {seed}");
-        let report = measure_run(&format!("{options} --seconds 40 --warm-up-seconds 15"));
+        let report = measure_run(&format!("{options} --seconds 42 --warm-up-seconds 17"));
         assert_eq!((report.honest_proposer_count, report.byzantine_proposer_count), (5, 0), "seed {seed}");
     }
 }

@@ -10,7 +10,7 @@ mod stalls;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use jonquil_engine::{ChallengeAnswer, Event, Message};
+use jonquil_engine::{ChallengeAnswer, Event, Message, VoteRequest};
 use jonquil_types::testing::derive_validator_key;
 use jonquil_types::*;
 use rand::{RngExt, SeedableRng};
@@ -57,6 +57,11 @@ fn apply_random_step(node: &mut Node, random: &mut ChaCha8Rng) {
     let status = node.engine.get_status();
     let (height, round) = (status.height + 1, status.round + random.random_range(0..2));
     let own_block_id = node.sent_proposals.iter().rfind(|it| it.height == height).map(|it| it.block_id);
+    for kind in [VoteKind::Prevote, VoteKind::Precommit] {
+        // The answers pass the assertions of `record_message` too.
+        let request = VoteRequest { height, round: status.round, kind, signer_bits: vec![1 << OWN_INDEX.0] };
+        node.deliver_message(PEERS[kind as usize], Message::VoteRequest(request));
+    }
     match random.random_range(0..16) {
         0..3 => {
             node.restart_process();
