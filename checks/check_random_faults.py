@@ -55,9 +55,11 @@ def inject_faults(cluster: Cluster) -> None:
     time.sleep(4)
     while names and time.monotonic() - start_time < options.seconds - 3:
         [name] = random.choices(names, [FAULT_WEIGHTS[name] for name in names])
+        cluster.record_event("inject")
         inject_fault(cluster, name)
         cluster.record_event("heal")
         cluster.wait_until_ready()
+        cluster.record_event("recovered")
         time.sleep(random.expovariate(0.8))
 
 

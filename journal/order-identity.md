@@ -43,7 +43,7 @@ Writing `payment_order` showed one more hole: a default session ended with the w
 
 ## When a capped time is verified
 
-A lead of the system clock over the latest header is a fast clock or a stall, and only a new block tells them apart.
+A lead of the system clock over the latest header is a fast clock or a stall, and we thought that a new block tells them apart. [It does not](bug-old-blocks-backdate-signing.md).
 
 | Design | Result |
 |---|---|

@@ -47,7 +47,8 @@ class Judge:
     def __init__(self, recording: Recording) -> None:
         self.chain, self.faults = recording.chain, recording.faults
         self.byzantine_nodes: list[int] = recording.setup["byzantine_nodes"]
-        self.trusts_claims = not self.byzantine_nodes and not recording.setup["falsification_rate"]
+        self.falsifies_answers = bool(recording.setup["falsification_rate"])
+        self.trusts_claims = not self.byzantine_nodes and not self.falsifies_answers
         """Whether no library can have met a false refusal or status."""
         self.violations: dict[str, list[Json]] = defaultdict(list)
         self.counts: Counter[str] = Counter()

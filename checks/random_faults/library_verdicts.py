@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+from itertools import pairwise
 
 from formats import Json
 
@@ -18,6 +19,9 @@ UNAVAILABILITY_ERRORS = (
     "ChainStalled",
     "RateLimited",
 )
+RECOVERY_SECONDS, MAX_BLOCK_GAP_SECONDS = 2, 1
+ROUTINE_EVENTS = ("start",)
+"""The entries of `Judge.faults` that a cluster without faults has too."""
 
 
 def convert_entry(entry: Json) -> Json:
@@ -48,6 +52,21 @@ def check_read_error(judge: Judge, event: Json) -> None:
     has_damage = any(it["name"] == "damage" and it["time"] < event["end"] for it in judge.faults)
     if judge.trusts_claims and not name.startswith(UNAVAILABILITY_ERRORS + ("InternalError",) * has_damage):
         judge.report_violation("a read has failed with an unexpected error", event)
+
+
+def is_healthy(judge: Judge, start: float, end: float) -> bool:
+    """Whether no fault or gap between blocks occurred from `RECOVERY_SECONDS` before `start` to `end`."""
+    start -= RECOVERY_SECONDS
+    faults = [it for it in judge.faults if it["time"] <= end and it["name"] not in ROUTINE_EVENTS]
+    if faults and (faults[-1]["name"] != "recovered" or faults[-1]["time"] > start):
+        return False
+    times = [start, *(time / 1e6 for time in judge.chain.times if start < time / 1e6 < end), end]
+    return all(later - earlier < MAX_BLOCK_GAP_SECONDS for earlier, later in pairwise(times))
+
+
+def check_signing_refusal(judge: Judge, event: Json) -> None:
+    if not judge.falsifies_answers and is_healthy(judge, event["start"], event["end"]):
+        judge.report_violation("a signing is refused on a healthy chain", event)
 
 
 def check_details(judge: Judge, event: Json) -> None:
@@ -114,6 +133,8 @@ def check_transaction_output(judge: Judge, event: Json, output: Json) -> None:
 def check_command(judge: Judge, event: Json) -> None:
     query, name, text = event["query"], event["arguments"][0], event["output"]
     judge.counts[f"cli {name} {query.get('topic', 'submission')} exit {event['exitCode']}"] += 1
+    if "time cannot be verified" in event["stderr"]:
+        check_signing_refusal(judge, event)
     if name == "watch":
         for update in map(json.loads, text.split("\n")[:-1]):
             judge.check_update(query, update["height"], list(map(convert_entry, update["entries"])))

@@ -180,12 +180,12 @@ class PythonRecorder(Recorder):
     async def run_submit(self, command: Json) -> None:
         # Every third signer alternates between the clients of the process.
         index = random.randrange(2) if command["signer"] % 3 == 0 else command["signer"] % 2
-        operation = build_operation(command["operation"])
+        operation, start = build_operation(command["operation"]), self.read_time()
         try:
             await self.clients[index].fetch_time_us()
             transaction = self.create_signer(command).sign_operation(operation, lifetime=command["lifetime"])
         except jonquil.UnverifiedClockError as error:
-            return self.record_event(kind="signing_refused", error=format_error(error))
+            return self.record_event(kind="signing_refused", start=start, error=format_error(error))
         self.record_signings([transaction], is_ordered=True)
         if command["delay"]:
             await asyncio.sleep(command["delay"])

@@ -238,12 +238,13 @@ async function runStream({ client: clientIndex, topic, subject, fromHeight, seco
 }
 
 for await (const line of createInterface({ input: process.stdin })) {
-  const command = JSON.parse(line, decodeValue);
+  const [command, start] = [JSON.parse(line, decodeValue), readTime()];
   const task = { submit: runSubmission, read: runRead, stream: runStream, schedule: runSchedule }
     [command.command](command)
     .catch((error) =>
       recordEvent({
         kind: error.name === "UnverifiedClockError" ? "signing_refused" : "client_error",
+        start,
         error: error.stack,
       }),
     );

@@ -29,7 +29,7 @@ def judge_events(recording: Recording) -> tuple[Judge, RpcVerdicts]:
         "signed": record_signing,
         "shown": lambda event: judge.confirmed.add_height(event["end"], event["height"]),
         "client_error": partial(judge.report_violation, "a client has raised an exception"),
-        "signing_refused": lambda _: None,
+        "signing_refused": partial(library_verdicts.check_signing_refusal, judge),
         "call": rpc.check_call,
         "notification": rpc.check_notification,
         "raw_update": rpc.check_update,
@@ -117,6 +117,10 @@ def list_mutations(judge: Judge, rpc: RpcVerdicts) -> dict[str, Mutation]:
         "an omitted confirmation": (
             is_required_notification,
             lambda it: it["result"].update(transactions=[]),
+        ),
+        "a refused signing on a healthy chain": (
+            lambda it: it["kind"] == "shown" and library_verdicts.is_healthy(judge, it["end"], it["end"]),
+            lambda it: it.update(kind="signing_refused", start=it["end"]),
         ),
         "a reordered session": (
             lambda it: it.get("isOrdered") and it["id"] in judge.chain.positions,

@@ -231,15 +231,44 @@ def test_command_with_a_fast_clock_is_ordered_before_a_later_cancel_or_refused_i
 ) -> None:
     command_line = CommandLine(localnet, tmp_path)
     library_path = str(compile_clock_offset(tmp_path, offset_seconds=60))
+    placement = command_line.run_transaction(f"place {BID_ARGUMENTS} --side buy", LD_PRELOAD=library_path)
+    cancel = command_line.run_transaction("cancel-all")
     order = command_line.sign_transaction(f"place {BID_ARGUMENTS} --side buy", LD_PRELOAD=library_path)
     with pytest.raises(jonquil.SubmissionError, match="cannot be post-dated"):
         client.submit_transaction(order)
-    placement = command_line.run_transaction(f"place {BID_ARGUMENTS} --side buy", LD_PRELOAD=library_path)
-    cancel = command_line.run_transaction("cancel-all")
     entries = client.get_account_history(command_line.key.address).entries
     valid_from_times = {entry.transaction.id: entry.transaction.valid_from_us for entry in entries}
     assert valid_from_times[placement["id"]] < valid_from_times[cancel["id"]] < order.valid_from_us
     assert cancel["receipt"]["orderCount"] == 1
+
+
+@pytest.mark.parametrize("offset_seconds", [0, 4, 12])
+def test_cancel_voids_an_offline_order_that_is_submitted_after_it(
+    localnet: Localnet, client: Client, tmp_path: Path, offset_seconds: int
+) -> None:
+    command_line = CommandLine(localnet, tmp_path)
+    library_path = str(compile_clock_offset(tmp_path, offset_seconds))
+    order = command_line.sign_transaction(f"place {BID_ARGUMENTS} --side buy", LD_PRELOAD=library_path)
+    command_line.run_transaction("cancel-all", LD_PRELOAD=library_path)
+    assert client.submit_transaction(order).failure_reason == "order_voided"
+
+
+@pytest.mark.parametrize("offset_seconds", [0, 4, 600])
+def test_cancel_voids_the_order_of_a_forked_worker_that_is_submitted_after_it(
+    localnet: Localnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, offset_seconds: int
+) -> None:
+    monkeypatch.setenv("LD_PRELOAD", str(compile_clock_offset(tmp_path, offset_seconds)))
+    script = f"""
+import multiprocessing
+signer = Signer(SigningKey.derive_test_account({next(localnet.account_indexes)}), client.chain_id)
+def sign_bid():
+    return signer.sign_operation(Place(market=5, order_id=1, side="buy", price=1, quantity=1)).to_bytes()
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    bid = Transaction.from_bytes(pool.apply(sign_bid))
+client.submit_transaction(signer.sign_operation(Cancel(market=5, order_id=1)))
+print(bid.session_id, client.submit_transaction(bid).failure_reason)
+"""
+    assert run_script(localnet, script) == ["None order_voided"]
 
 
 @pytest.mark.parametrize("offset_seconds", [12, 600])

@@ -1,7 +1,14 @@
 /** Verified reads with failover, on which the client, its streams and its submissions are built. */
 
 import { decodeBase64 } from "#bytes";
-import { MAX_LEAD_CHANGE_US, readClocks, SharedClock } from "./clock.js";
+import {
+  computeHeightWindow,
+  isBarrierExpired,
+  type PassedBarrier,
+  provesFastClock,
+  readClocks,
+  SharedClock,
+} from "./clock.js";
 import { assertVerified, isFatalError, NoResponseError, RpcError, UnverifiedClockError } from "./errors.js";
 import type { Hash } from "./formats/borsh.js";
 import type { BlockHeader } from "./formats/consensus.js";
@@ -38,6 +45,7 @@ export interface StateResult extends CertifiedAnswer {
 
 export interface TransactionResult {
   status: string;
+  height: number;
   confirmation?: ConfirmationBatch;
   transaction?: string;
   charges?: ProvenTopic;
@@ -140,7 +148,7 @@ export class Reader {
     });
   }
 
-  /** Polls until a recent block, or else a new one, verifies the clock. */
+  /** Polls until a block is recent by the system clock, or proves that this clock is fast. */
   verifyClock(): Promise<void> {
     return this.#polls.joinTask("clock", () => this.#pollClock());
   }
@@ -149,48 +157,79 @@ export class Reader {
     const { clock, pool, verifier } = this;
     const isVerified = () => clock.isVerified(readClocks());
     let cause: unknown;
-    const pollEndpoint = async (endpoint: Endpoint, isEnough = isVerified, minHeight?: number) => {
+    // A barrier is the claim of one node, so it counts only once every endpoint has answered or failed, and from the
+    // highest of their first answers on.
+    let [initialHeight, hasAllAnswers, hasEnded] = [0, false, false];
+    const recordError = (endpoint: Endpoint, error: unknown) => {
+      if (isFatalError(error)) throw error;
+      cause = endpoint.reportError(error);
+    };
+    const pollTip = async (endpoint: Endpoint) => {
       try {
-        const tip = await (minHeight
-          ? this.#fetchTip(endpoint, minHeight)
-          : this.#fetchTipOfAnyBackend(endpoint));
+        const tip = await this.#fetchTipOfAnyBackend(endpoint);
+        initialHeight = Math.max(initialHeight, tip.height);
         if (this.isBehind(tip)) endpoint.beginSuspension();
       } catch (error) {
-        if (isFatalError(error)) throw error;
-        cause = endpoint.reportError(error);
+        recordError(endpoint, error);
       }
-      return isEnough() || undefined;
+      return isVerified() || undefined;
     };
     const preferred = pool.selectEndpoint(new Set());
-    const firstPoll = pollEndpoint(preferred);
+    const firstPoll = pollTip(preferred);
     if (await raceTimeout(firstPoll, CLOCK_HEDGE_DELAY_MS)) return;
-    // One node can reveal old blocks one by one, so a block is new only after every endpoint has shown its latest.
-    await pool.askAllEndpoints((endpoint) => {
-      const poll = endpoint === preferred ? firstPoll : pollEndpoint(endpoint);
-      return endpoint.suspendedUntil === undefined ? poll : raceTimeout(poll, CLOCK_HEDGE_DELAY_MS);
-    });
-    const deadline = performance.now() + this.settings.requestTimeoutMs + 2 * this.blockIntervalMs;
-    while (!isVerified()) {
-      const [height, lead, startedAt] = [
-        verifier.highestHeight,
-        clock.computeLead(readClocks()),
-        performance.now(),
-      ];
-      if (startedAt >= deadline) {
-        const reason = cause instanceof Error ? `; the last error is ${cause.message}` : "";
-        throw new UnverifiedClockError(
-          `the signing time is unverified, because no endpoint has shown a recent or a new block${reason}`,
-          { cause },
-        );
+    const waitForTimeout = async (polls: Promise<unknown>) => {
+      await pool.askAllEndpoints((endpoint) => {
+        const poll = endpoint === preferred ? firstPoll : pollTip(endpoint);
+        return endpoint.suspendedUntil === undefined ? poll : raceTimeout(poll, CLOCK_HEDGE_DELAY_MS);
+      });
+      hasAllAnswers = true;
+      const blockCount = computeHeightWindow(verifier.committee.blockIntervalUs) + 2;
+      const maxWaitMs = this.settings.requestTimeoutMs + blockCount * this.blockIntervalMs;
+      return isVerified() || raceTimeout(polls, maxWaitMs);
+    };
+    const pollUntilVerified = async (endpoint: Endpoint) => {
+      let barrier: PassedBarrier | undefined;
+      while (!hasEnded && !isVerified()) {
+        const startedAt = performance.now();
+        try {
+          const tip = await this.#fetchTip(endpoint, 0);
+          const reading = readClocks();
+          if (isVerified()) break;
+          if (
+            barrier?.blockInterval !== verifier.committee.blockIntervalUs ||
+            isBarrierExpired(barrier, reading.monotonic)
+          )
+            barrier = await this.#passBarrier(endpoint);
+          else if (hasAllAnswers) {
+            barrier.height = Math.max(barrier.height, initialHeight);
+            if (provesFastClock(barrier, tip, reading.monotonic)) clock.recordFastClock(reading);
+          }
+        } catch (error) {
+          recordError(endpoint, error);
+        }
+        if (!isVerified()) await sleepFor(startedAt + RETRY_DELAY_MS - performance.now());
       }
-      const hasAdvanced = () => verifier.highestHeight > height;
-      const poll = pool.askAllEndpoints((endpoint) => pollEndpoint(endpoint, hasAdvanced, height + 1));
-      await raceTimeout(poll, deadline - startedAt);
-      // A node that replays old blocks reduces the lead.
-      if (hasAdvanced() && Math.abs(lead - clock.computeLead(readClocks())) < MAX_LEAD_CHANGE_US / 2)
-        clock.recordProgress(readClocks());
-      else if (!isVerified()) await sleepFor(startedAt + RETRY_DELAY_MS - performance.now());
-    }
+      return true;
+    };
+    const polls = pool.askAllEndpoints(pollUntilVerified);
+    const isComplete = await Promise.race([polls, waitForTimeout(polls)]).finally(() => {
+      hasEnded = true;
+    });
+    if (isComplete) return;
+    const reason = cause instanceof Error ? `; the last error is ${cause.message}` : "";
+    throw new UnverifiedClockError(
+      `the signing time is unverified, because no endpoint has shown a recent block, or proven that the system clock is fast${reason}`,
+      { cause },
+    );
+  }
+
+  /** A node answers `unknown` only after a read barrier, so this looks up an ID that no transaction has. */
+  async #passBarrier(endpoint: Endpoint): Promise<PassedBarrier | undefined> {
+    const [reading, blockInterval] = [readClocks(), this.verifier.committee.blockIntervalUs];
+    const params = { id: "0".repeat(64), validFrom: reading.systemTime };
+    const result = await endpoint.callMethod<TransactionResult>("getTransaction", params);
+    const height = Math.max(result.height, this.verifier.highestHeight);
+    return result.status === "unknown" ? { ...reading, height, blockInterval } : undefined;
   }
 
   /** Raises `highestHeight`. It waits until an endpoint proves a recent block, or all have answered or failed. */

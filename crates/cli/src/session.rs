@@ -163,7 +163,21 @@ impl Session {
         update_number(&self.height_path.with_extension("valid_from"), |last_valid_from| {
             signer.raise_last_valid_from(Timestamp(last_valid_from));
             let window = result.insert(signer.reserve_window(DEFAULT_LIFETIME));
-            window.as_ref().map_or(last_valid_from, |window| window.valid_from.0)
+            let Ok(ValidityWindow { valid_from, .. }) = window else { return last_valid_from };
+            if valid_from.0 < last_valid_from {
+                eprintln!(
+                    "Warning: the stored valid_from {} is after the system clock, so transactions that were signed with \
+                     that clock count as later than this one",
+                    Timestamp(last_valid_from).to_rfc3339()
+                );
+            } else if signer.get_time().is_ok_and(|time| *valid_from > time) {
+                eprintln!(
+                    "Warning: this transaction is valid only from {}, because it must follow one that --sign-only has \
+                     signed with a fast system clock",
+                    valid_from.to_rfc3339()
+                );
+            }
+            valid_from.0
         })?;
         Ok(result.expect("the update has run")?)
     }

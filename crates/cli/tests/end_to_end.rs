@@ -146,7 +146,8 @@ fn command_that_follows_a_fast_clock_is_not_delayed_and_a_new_order_id_is_refuse
 
     // A command with --sign-only had a clock that was 100 s ahead.
     std::fs::write(&path, (Timestamp::read_system_clock().0 + 100_000_000).to_string()).unwrap();
-    workspace.run_json(&format!("{replacement} 1"));
+    let output = workspace.run_command(&format!("{replacement} 1"));
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("count as later"));
     assert_eq!(get_balance(workspace, "3")["held"], "2");
 }
 

@@ -54,7 +54,9 @@ pub mod verification;
 pub use ancestry::UnlinkedBlock;
 pub use book::{BookStream, BookUpdate};
 pub use client::Client;
-pub use clock::{ClockPoll, DEFAULT_LIFETIME, SigningClock, build_default_window, build_next_window};
+pub use clock::{
+    ClockPoll, DEFAULT_LIFETIME, PassedBarrier, SigningClock, build_default_window, build_next_window,
+};
 pub use config::ClientConfig;
 pub use details::TransactionDetails;
 pub use endpoint_address::EndpointAddress;

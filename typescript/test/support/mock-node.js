@@ -71,7 +71,8 @@ class MockNode {
       .listTransactions()
       .find((item) => item.id === id)
       ?.toBase64();
-    return { id, status: confirmation ? "confirmed" : "unknown", confirmation, transaction };
+    const height = confirmation?.height ?? this.chain.tip.height;
+    return { id, status: confirmation ? "confirmed" : "unknown", height, confirmation, transaction };
   }
 
   subscribeConfirmations() {

@@ -10,7 +10,7 @@ import {
 } from "../../dist/index.js";
 import { advanceClock, mockMonotonicClock } from "../support/clock.js";
 import { MockChain } from "../support/mock-chain.js";
-import { createClient, startNode } from "../support/mock-node.js";
+import { buildRpcError, createClient, startNode } from "../support/mock-node.js";
 import { cancel, key, place, transfer } from "../support/sessions.js";
 
 const replace = { op: "replace", market: 0, orderId: 1n, price: 2n, quantity: 1n };
@@ -18,6 +18,9 @@ const buildBatch = (...items) => ({ op: "batch", mode: "per_item", items });
 
 /** The true time, which `advanceClock` does not change. */
 const readTrueTime = () => Math.round((performance.timeOrigin + performance.now()) * 1000);
+
+/** The answer of a node that is behind the validators. */
+const failBarrier = () => Promise.reject(buildRpcError("NodeBehind"));
 
 let chain, signer;
 beforeEach(() => {
@@ -27,13 +30,14 @@ beforeEach(() => {
   signer = { address: key.address, signBytes: vi.fn((bytes) => key.signBytes(bytes)) };
 });
 
-/** Returns a node whose chain commits a block before each `getBlock`. */
-function startAdvancingNode() {
+/** Returns a node whose chain commits over `W` blocks before each `getBlock`. */
+function startAdvancingNode(overrides = {}) {
   return startNode(chain, {
     getBlock(params) {
-      chain.commitBlock([], { time: readTrueTime() });
+      for (let index = 0; index < 13; index++) chain.commitBlock([], { time: readTrueTime() });
       return this.getBlock(params);
     },
+    ...overrides,
   });
 }
 
@@ -151,12 +155,69 @@ test("an outdated node that reveals its blocks one by one sets no signing time",
 
 test("a node that replays old blocks sets no signing time", async () => {
   const node = await startNode(chain, {
-    getBlock: () => chain.commitBlock([], { time: chain.tip.time + 5_000_000 }).answer,
+    getBlock() {
+      for (let index = 0; index < 13; index++) chain.commitBlock([], { time: chain.tip.time + 400_000 });
+      return chain.tip.answer;
+    },
+    getTransaction: failBarrier,
   });
   advanceClock(600_000);
   await expect(createClient([node], { requestTimeoutMs: 1000 }).getTime()).rejects.toThrow(
     UnverifiedClockError,
   );
+});
+
+describe("a correct clock is not capped", () => {
+  const options = { requestTimeoutMs: 1000 };
+
+  test("by a node with a constant lag, while another is unreachable", async () => {
+    const lagging = await startAdvancingNode({ getTransaction: failBarrier });
+    const unreachable = await startNode(chain, { getBlock: (_, { socket }) => socket.terminate() });
+    advanceClock(15_000);
+    const client = createClient([lagging, unreachable], options);
+    await expect(client.getTime()).rejects.toThrow(UnverifiedClockError);
+  });
+
+  test("by the blocks that were in flight before a stall", async () => {
+    const lastHeight = chain.tip.height + 12;
+    const node = await startNode(chain, {
+      getBlock() {
+        if (chain.tip.height < lastHeight) chain.commitBlock([], { time: chain.tip.time + 10_000 });
+        return chain.tip.answer;
+      },
+    });
+    advanceClock(14_000);
+    const client = createClient([node], options);
+    await expect(client.getTime()).rejects.toThrow(UnverifiedClockError);
+    chain.commitBlock();
+    expect(await client.getTime()).toBe(Date.now() * 1000);
+  });
+
+  test("in a stall by a node that replays old blocks and lies about its barrier, beside a slow one", async () => {
+    const blocks = Array.from({ length: 60 }, () => chain.commitBlock());
+    const replaying = await startNode(chain, {
+      getBlock: () => (blocks.splice(0, 13).pop() ?? chain.tip).answer,
+      getTransaction: () => ({ status: "unknown", height: 1 }),
+    });
+    const slow = await startNode(chain, { getBlock: () => sleepFor(800).then(() => chain.tip.answer) });
+    advanceClock(15_000);
+    const client = createClient([replaying, slow], { requestTimeoutMs: 2000 });
+    await expect(client.getTime()).rejects.toThrow(UnverifiedClockError);
+  });
+
+  // Known issue: the client gets no proof of the barrier.
+  test.fails("by the only reachable node, which replays old blocks and lies about its barrier", async () => {
+    const client = createClient([await startAdvancingNode()], options);
+    advanceClock(15_000);
+    await expect(client.getTime()).rejects.toThrow(UnverifiedClockError);
+  });
+});
+
+test("a cancel follows the order that was signed with the same fast clock before a client was open", async () => {
+  advanceClock(12_000);
+  const order = await signUnordered(key, chain.chainId, place);
+  const session = createClient([await startAdvancingNode()]).openSession(key);
+  expect((await session.signOperation(cancel)).validFrom).toBe(order.validFrom + 1);
 });
 
 test("signings that wait for the clock keep the order of their calls, also across clients", async () => {

@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { beforeEach, describe, expect, test } from "vitest";
-import { ChainClock } from "../../dist/clock.js";
+import { ChainClock, provesFastClock } from "../../dist/clock.js";
 import { toBlockHeader } from "../../dist/formats/consensus.js";
 import { decodeCharges, decodeMarketEvents, decodeOrderEnds } from "../../dist/formats/events.js";
 import { encodePayload } from "../../dist/formats/payload.js";
@@ -330,11 +330,15 @@ describe("execution.json", () => {
   });
 });
 
+test.each(readVectors("clock").barriers)("clock.json: $name", ({ barrier, block, monotonic, expected }) => {
+  expect(provesFastClock(barrier, block, monotonic)).toBe(expected);
+});
+
 test.each(readVectors("clock").programs)("clock.json: $name", ({ steps }) => {
   const clock = new ChainClock();
   for (const step of steps) {
     if (step.action === "header") clock.recordHeader(step.blockTime, step.monotonic);
-    else if (step.action === "progress") clock.recordProgress(step);
+    else if (step.action === "fastClock") clock.recordFastClock(step);
     else if (step.action === "signWithoutClient")
       expect({ time: step.systemTime, validFrom: clock.reserveValidFrom(step, false) }).toEqual(
         step.expected,

@@ -5,6 +5,7 @@
 //! *estimate*: a lower bound of the chain's time, which follows from verified headers and the monotonic clock. The *lead*
 //! is how far the system clock is ahead of it. See `journal/order-identity.md`.
 
+mod barrier;
 mod poll;
 pub(crate) mod process;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 use jonquil_exchange::CLOCK_SKEW_ALLOWANCE;
 use jonquil_types::{MonotonicTime, Now, Timestamp, ValidityWindow};
 
+pub use self::barrier::PassedBarrier;
 pub use self::poll::ClockPoll;
 
 const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
@@ -36,7 +38,7 @@ pub struct SigningClock {
     /// The highest time of a header, and the monotonic time of its first verification.
     block_time: AtomicU64,
     block_verified_at: AtomicU64,
-    /// The lead when the chain was last seen to advance.
+    /// The lead when a barrier last proved that the system clock is fast.
     verified_lead: AtomicU64,
     last_valid_from: AtomicU64,
 }
@@ -55,10 +57,15 @@ pub fn build_next_window(last_valid_from: Timestamp, now: Timestamp) -> Validity
     build_successor_window(last_valid_from, now, now)
 }
 
-/// A `last_valid_from` above `estimate` is ignored. Only a signing without a client produces one.
-fn build_successor_window(last_valid_from: Timestamp, now: Timestamp, estimate: Timestamp) -> ValidityWindow {
+/// A `last_valid_from` above `max_valid_from` is ignored. Only a signing without a client, before a step back of the
+/// system clock, produces one.
+fn build_successor_window(
+    last_valid_from: Timestamp,
+    now: Timestamp,
+    max_valid_from: Timestamp,
+) -> ValidityWindow {
     let earliest_time = last_valid_from + CLOCK_SKEW_ALLOWANCE + Duration::from_micros(1);
-    build_default_window(if last_valid_from > estimate { now } else { now.max(earliest_time) })
+    build_default_window(if last_valid_from > max_valid_from { now } else { now.max(earliest_time) })
 }
 
 fn subtract_drift(MonotonicTime(time): MonotonicTime) -> u64 {
@@ -74,9 +81,9 @@ impl SigningClock {
         }
     }
 
-    /// Declares that the highest height of all endpoints has just advanced, so that the lead is an error of the system clock.
-    /// Without that, a stall or an outdated endpoint looks the same, and a capped `valid_from` could be far too low.
-    pub fn record_progress(&self, now: Now) {
+    /// Declares the present lead an error of the system clock. Only [`PassedBarrier::proves_fast_clock`] justifies that: a
+    /// stall or a lagging endpoint causes a lead too, and the cap would then backdate `valid_from` and deadlines.
+    pub fn record_fast_clock(&self, now: Now) {
         if let Some(estimate) = self.compute_estimate(now) {
             self.verified_lead.store(now.wall.0.saturating_sub(estimate.0), Relaxed);
         }
@@ -113,7 +120,7 @@ impl SigningClock {
         self.find_verified_estimate(now).map_or(now.wall, |estimate| now.wall.min(estimate + MAX_LEAD))
     }
 
-    /// Returns `None` if a process with a client needs a newer header or [`Self::record_progress`] first.
+    /// Returns `None` if a process with a client needs a newer header or [`Self::record_fast_clock`] first.
     pub fn get_time(&self, has_client: bool, now: Now) -> Option<Timestamp> {
         self.compute_times(has_client, now).map(|(time, _)| time)
     }
@@ -128,8 +135,10 @@ impl SigningClock {
         let mut valid_from = Timestamp(0);
         // The clocks are read after `last_valid_from`, or a pause of this thread would make that look ahead.
         let advance = |last_valid_from| {
-            let (time, estimate) = self.compute_times(has_client, read_clocks())?;
-            valid_from = build_successor_window(Timestamp(last_valid_from), time, estimate).valid_from;
+            let now = read_clocks();
+            let (time, estimate) = self.compute_times(has_client, now)?;
+            let max_valid_from = estimate.max(now.wall);
+            valid_from = build_successor_window(Timestamp(last_valid_from), time, max_valid_from).valid_from;
             Some(valid_from.0)
         };
         self.last_valid_from.fetch_update(Relaxed, Relaxed, advance).ok()?;
@@ -152,11 +161,28 @@ mod tests {
         assert!(earlier.valid_from < later.valid_from, "valid_from has decreased");
     }
 
+    /// Known issue: the process with a client cannot know of that window, and its own must be valid at once.
+    #[test]
+    #[should_panic(expected = "the cancel precedes the order")]
+    fn cancel_follows_an_order_of_an_unrelated_process_with_the_same_fast_clock() {
+        let (block_time, clock) = (Timestamp(1 << 50), SigningClock::default());
+        let now = Now { monotonic: MonotonicTime(0), wall: block_time + Duration::from_secs(4) };
+        let order = SigningClock::default().reserve_window(false, DEFAULT_LIFETIME, || now).unwrap();
+        clock.record_header(block_time, now.monotonic);
+        clock.record_fast_clock(now);
+        let later = Now { monotonic: MonotonicTime(1000), wall: now.wall + Duration::from_millis(1) };
+        let cancel = clock.reserve_window(true, DEFAULT_LIFETIME, || later).unwrap();
+        assert!(order.valid_from < cancel.valid_from, "the cancel precedes the order");
+    }
+
+    pub(super) fn read_vectors() -> Value {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/clock.json");
+        serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+    }
+
     #[test]
     fn clock_agrees_with_the_vectors() {
-        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/clock.json");
-        let vectors: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
-        for program in vectors["programs"].as_array().unwrap() {
+        for program in read_vectors()["programs"].as_array().unwrap() {
             let clock = SigningClock::default();
             for step in program["steps"].as_array().unwrap() {
                 let parse_number = |key: &str| step[key].as_u64().unwrap();
@@ -164,7 +190,7 @@ mod tests {
                 let read_clocks = || Now { monotonic, wall: Timestamp(parse_number("systemTime")) };
                 match step["action"].as_str().unwrap() {
                     "header" => clock.record_header(Timestamp(parse_number("blockTime")), monotonic),
-                    "progress" => clock.record_progress(read_clocks()),
+                    "fastClock" => clock.record_fast_clock(read_clocks()),
                     action => {
                         let has_client = action == "sign";
                         let window = clock.reserve_window(has_client, DEFAULT_LIFETIME, read_clocks);

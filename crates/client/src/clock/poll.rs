@@ -3,17 +3,19 @@
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::select_ok;
-use jonquil_types::{Height, Timestamp};
-use tokio::time::{Instant, sleep};
+use futures_util::future::{select_all, select_ok};
+use jonquil_api::{GetTransactionParameters, TransactionResult, TransactionStatus, methods};
+use jonquil_types::{Height, Timestamp, TransactionId, compute_height_window};
+use tokio::time::sleep;
 
-use crate::{BlockDetail, Client, ClientError, SigningError, VerifiedHeader};
+use super::PassedBarrier;
+use crate::connection::Purpose;
+use crate::endpoint::Endpoint;
+use crate::{BlockDetail, Client, ClientError, SigningError};
 
 /// The active endpoint is asked alone for this long, so that a usual start needs one connection.
 const FIRST_ENDPOINT_DELAY: Duration = Duration::from_millis(250);
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
-/// How much the age of the latest header may vary, beside the block interval.
-const HEADER_AGE_TOLERANCE: Duration = Duration::from_millis(500);
 
 type PollResult = Result<(), SigningError>;
 /// The first thread that reads it runs the poll, and the others wait for that.
@@ -72,41 +74,93 @@ impl Client {
         };
         let result = tokio::select! {
             Some(time) = ask_active_endpoint => Ok(Some(time)),
-            result = self.wait_for_progress() => result,
+            result = self.poll_endpoints() => result,
         };
         result.map_err(build_error)?.ok_or_else(|| match read_error.get() {
             Some(error) => build_error(error),
-            None => build_error("the chain has stalled or halted, or no endpoint is up to date"),
+            None => build_error(
+                "the chain has stalled, halted or is slow, or no reachable endpoint is up to date",
+            ),
         })
     }
 
-    /// Asks all endpoints until a header is recent by the system clock, or their highest height advances.
-    async fn wait_for_progress(&self) -> Result<Option<Timestamp>, ClientError> {
-        let (clock, interval) = (&self.context.registration.clock, self.get_block_interval());
-        let (mut previous_round, mut first_round_end) = (None::<(Instant, Arc<VerifiedHeader>)>, None);
+    /// Asks all endpoints until a header is recent by the system clock, or proves that this clock is fast.
+    async fn poll_endpoints(&self) -> Result<Option<Timestamp>, ClientError> {
+        let (clock, initial_height) = (&self.context.registration.clock, OnceLock::new());
         sleep(FIRST_ENDPOINT_DELAY).await;
-        loop {
-            let started_at = Instant::now();
-            let is_new = |header: &VerifiedHeader| {
-                previous_round.as_ref().is_some_and(|(_, tip)| header.get_height() > tip.get_height())
-            };
-            self.fetch_newest_header(|header| is_new(header) || clock.read_verified_time().is_some()).await?;
-            let newest = self.get_verifier().get_highest_header();
-            // A greater step is that of a node that catches up, or that the previous round did not reach.
-            if let Some((header, (asked_at, tip))) = newest.as_ref().zip(previous_round.as_ref())
-                && is_new(header)
-                && header.header.time - tip.header.time
-                    <= asked_at.elapsed() + interval + HEADER_AGE_TOLERANCE
-            {
-                clock.record_progress();
+        let wait_for_timeout = async {
+            let newest = self.fetch_newest_header(|_| clock.read_verified_time().is_some()).await?;
+            _ = initial_height.set(newest.map(|header| header.get_height()).unwrap_or_default());
+            if clock.read_verified_time().is_none() {
+                let interval = self.get_block_interval();
+                let block_count = compute_height_window(interval) as u32 + 2;
+                sleep(self.context.config.request_timeout.saturating_add(block_count * interval)).await;
             }
-            previous_round = newest.map(|header| (started_at, header));
-            let timeout = self.context.config.request_timeout.saturating_add(2 * interval);
-            let time = clock.read_verified_time();
-            if time.is_some() || first_round_end.get_or_insert_with(Instant::now).elapsed() >= timeout {
+            Ok(clock.read_verified_time())
+        };
+        let endpoints = self.route.order.iter().map(|index| self.context.get_endpoint(*index));
+        let polls = endpoints.map(|endpoint| Box::pin(self.poll_endpoint(endpoint, &initial_height)));
+        tokio::select! {
+            result = wait_for_timeout => result,
+            (result, ..) = select_all(polls) => result.map(Some),
+        }
+    }
+
+    /// Ends only with a verified time or a fork. A barrier is the claim of one node, so it counts only once every endpoint
+    /// has answered or failed, and from `initial_height` on, which is the highest of their first answers.
+    async fn poll_endpoint(
+        &self,
+        endpoint: Endpoint,
+        initial_height: &OnceLock<Height>,
+    ) -> Result<Timestamp, ClientError> {
+        let (clock, mut barrier) = (&self.context.registration.clock, None::<PassedBarrier>);
+        loop {
+            if let Some(time) = clock.read_verified_time() {
                 return Ok(time);
             }
-            sleep(ROUND_INTERVAL).await;
+            let tip = match endpoint.fetch_tip().await {
+                Err(error) if error.is_fork() => return Err(error),
+                result => result.ok(),
+            };
+            let now = clock.read_clocks().monotonic;
+            barrier.take_if(|it| it.is_expired(now) || it.block_interval != self.get_block_interval());
+            match (barrier, tip) {
+                (Some(barrier), Some(tip)) => {
+                    let height = initial_height.get().map(|height| barrier.height.max(*height));
+                    let barrier = height.map(|height| PassedBarrier { height, ..barrier });
+                    if barrier.is_some_and(|it| it.proves_fast_clock(tip.get_height(), tip.header.time, now))
+                    {
+                        clock.record_fast_clock();
+                    }
+                }
+                (None, Some(_)) if clock.read_verified_time().is_none() => {
+                    barrier = self.pass_barrier(&endpoint).await;
+                }
+                _ => {}
+            }
+            if clock.read_verified_time().is_none() {
+                sleep(ROUND_INTERVAL).await;
+            }
         }
+    }
+
+    /// A node answers `unknown` only after a read barrier, so this looks up an ID that no transaction has.
+    async fn pass_barrier(&self, endpoint: &Endpoint) -> Option<PassedBarrier> {
+        let started_at = self.context.registration.clock.read_clocks();
+        let parameters = GetTransactionParameters {
+            id: TransactionId([0; 32]),
+            valid_from: started_at.wall,
+            min_height: Height(0),
+            known_heights: Vec::new(),
+        };
+        let block_interval = self.get_block_interval();
+        let call = endpoint.call_method(Purpose::Interactive, methods::GET_TRANSACTION, parameters);
+        let result: TransactionResult = call.await.ok()?;
+        let height = result.height.max(self.get_verifier().get_highest_header()?.get_height());
+        (result.status == TransactionStatus::Unknown).then_some(PassedBarrier {
+            started_at,
+            height,
+            block_interval,
+        })
     }
 }

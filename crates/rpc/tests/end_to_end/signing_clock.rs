@@ -7,7 +7,7 @@ use jonquil_client::{SigningError, TransactionSigner};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Timestamp, Transaction};
 
-use crate::mock_chain::{Chain, build_transfer};
+use crate::mock_chain::{Chain, Node, build_transfer};
 
 const CLOCK_LEAD: Duration = Duration::from_secs(600);
 
@@ -89,10 +89,17 @@ async fn outdated_or_unreachable_endpoints_do_not_cap_a_correct_clock() {
     assert!(window.valid_from >= started_at - Duration::from_secs(5));
 }
 
+/// The node's barriers stay open, as those of a node that is behind the validators.
+async fn start_lagging_node(chain: &Arc<Chain>) -> Node {
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().open_barriers = Some(Vec::new());
+    node
+}
+
 #[tokio::test]
 async fn node_that_replays_old_blocks_verifies_no_clock() {
     let chain = Chain::new(1);
-    let (node, replayed_chain) = (chain.start_node().await, chain.clone());
+    let (node, replayed_chain) = (start_lagging_node(&chain).await, chain.clone());
     tokio::spawn(async move {
         for lag in (1..10_000).rev().map(|step| step * CLOCK_LEAD) {
             commit_lagging_block(&replayed_chain, lag);
@@ -101,6 +108,42 @@ async fn node_that_replays_old_blocks_verifies_no_clock() {
     });
     let client = chain.build_client(&[node.get_endpoint()]);
     assert!(matches!(client.fetch_time().await, Err(SigningError::UnverifiedClock(_))));
+}
+
+#[tokio::test]
+async fn node_with_a_constant_lag_caps_no_clock_while_another_is_unreachable() {
+    let chain = Chain::new(1);
+    spawn_lagging_blocks(&chain, Duration::from_secs(15));
+    let node = start_lagging_node(&chain).await;
+    let client = chain.build_client(&[node.get_endpoint(), "127.0.0.1:1".to_owned()]);
+    assert!(matches!(client.fetch_time().await, Err(SigningError::UnverifiedClock(_))));
+}
+
+/// Known issue: the client gets no proof of the barrier, so this is indistinguishable from a fast clock.
+#[tokio::test]
+#[should_panic(expected = "the time is capped")]
+async fn only_reachable_node_that_lies_about_its_barrier_caps_no_clock() {
+    let chain = Chain::new(1);
+    spawn_lagging_blocks(&chain, Duration::from_secs(15));
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint(), "127.0.0.1:1".to_owned()]);
+    assert!(client.fetch_time().await.is_err(), "the time is capped");
+}
+
+#[tokio::test]
+async fn blocks_that_were_in_flight_before_a_stall_cap_no_clock() {
+    let (chain, stall_duration) = (Chain::new(1), Duration::from_secs(14));
+    commit_lagging_block(&chain, stall_duration);
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    let commit_old_blocks = async {
+        for _ in 0..chain.genesis.get_height_window() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            commit_lagging_block(&chain, stall_duration);
+        }
+    };
+    let (result, ()) = tokio::join!(client.fetch_time(), commit_old_blocks);
+    assert!(matches!(result, Err(SigningError::UnverifiedClock(_))), "{result:?}");
 }
 
 #[tokio::test]

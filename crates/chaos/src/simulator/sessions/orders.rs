@@ -35,11 +35,16 @@ pub(super) struct OrderHistory {
     accounts: BTreeMap<Address, Account>,
 }
 
+struct OpenOrder {
+    placement: Signing,
+    /// The placement, or the last successful replacement.
+    last_write: Signing,
+}
+
 /// What the receipts imply. No other account trades with an application.
 #[derive(Default)]
 struct Account {
-    /// The last successful place or replacement of each open order.
-    orders: BTreeMap<OrderId, Signing>,
+    orders: BTreeMap<OrderId, OpenOrder>,
     /// The last successful schedule-cancel.
     deadline_signing: Option<Signing>,
     deadline: Option<Timestamp>,
@@ -93,7 +98,10 @@ impl Account {
         earlier_operations.push((signing, is_cancel));
         let is_voided = failure == Some(FailureReason::OrderVoided);
         require!(!is_voided || has_cause, FalseVoiding, "only earlier operations have voided {signing:?}");
-        let writer = subject.map_or(self.deadline_signing, |order_id| self.orders.get(&order_id).copied());
+        // A cancel ends the order that was placed before it, also if a later replacement has overtaken the cancel.
+        let get_writer = |order: &OpenOrder| if is_cancel { order.placement } else { order.last_write };
+        let writer =
+            subject.map_or(self.deadline_signing, |order_id| self.orders.get(&order_id).map(get_writer));
         // The delayed cancel of another process removes a newer order by design.
         let is_exempt = |writer: &Signing| is_cancel && writer.process_number != signing.process_number;
         let undone = writer.filter(|it| failure.is_none() && signing.is_before(it) && !is_exempt(it));
@@ -106,7 +114,10 @@ impl Account {
                 let deadline = self.deadline.filter(|_| self.is_deadline_applied);
                 let is_late = Some(signing.true_time + signing.lead_margin) < deadline;
                 require!(!is_late, DeadlineMissed, "{signing:?} rests after the deadline {deadline:?}");
-                self.orders.insert(order_id, signing);
+                let replaced =
+                    self.orders.get(&order_id).filter(|_| matches!(operation, Operation::Replace { .. }));
+                let placement = replaced.map_or(signing, |order| order.placement);
+                self.orders.insert(order_id, OpenOrder { placement, last_write: signing });
             }
             (&Operation::ScheduleCancel { deadline }, None) => {
                 (self.deadline_signing, self.deadline, self.is_deadline_applied) =
@@ -159,5 +170,46 @@ impl OrderHistory {
             require!(lost_id.is_none(), UnnamedOrderRemoved, "{address} lacks the order {lost_id:?}");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_exchange::{Side, TimeInForce};
+
+    use super::*;
+    use crate::simulator::ViolationKind::{self, OperationUndone};
+
+    /// Each operation succeeds, in the order of `operations`, and has the `sequence_number` of its signing.
+    fn find_violation(operations: &[(&Operation, u64)]) -> Option<ViolationKind> {
+        let mut account = Account::default();
+        let result = operations.iter().try_for_each(|&(operation, sequence_number)| {
+            let signing = Signing {
+                process_number: 0,
+                sequence_number,
+                true_time: Timestamp(0),
+                lead_margin: Duration::ZERO,
+                lag_margin: Duration::ZERO,
+                is_ordered: false,
+            };
+            account.check_operation(operation, signing, None)
+        });
+        result.err().map(|violation| violation.kind)
+    }
+
+    #[test]
+    fn overtaken_cancel_may_remove_only_an_order_that_was_placed_before_it() {
+        let (side, time_in_force) = (Side::Buy, TimeInForce::Gtc);
+        let place = &Operation::Place { market: 0, order_id: 1, side, price: 1, quantity: 1, time_in_force };
+        let replacement = &Operation::build_replacement(0, 1, 1, 2);
+        let cancel = &Operation::Cancel { market: 0, order_id: 1 };
+        assert_eq!(find_violation(&[(place, 1), (replacement, 3), (cancel, 2)]), None);
+        for operations in [
+            &[(place, 2), (cancel, 1)][..],
+            &[(place, 2), (replacement, 3), (cancel, 1)],
+            &[(place, 1), (replacement, 3), (replacement, 2)],
+        ] {
+            assert_eq!(find_violation(operations), Some(OperationUndone));
+        }
     }
 }

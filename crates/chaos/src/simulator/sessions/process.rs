@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use jonquil_client::routing::{Event, Resolution};
 use jonquil_client::session::Session;
-use jonquil_client::{ClientError, SigningClock};
+use jonquil_client::{ClientError, PassedBarrier, SigningClock};
 use jonquil_exchange::Payload;
 use jonquil_types::{
     ChainId, Genesis, Height, MonotonicTime, NonceKey, Now, SigningKey, Timestamp, Transaction,
@@ -67,8 +67,8 @@ pub(super) struct Process {
     clock: SigningClock,
     /// The reading of this step, if the clock is verified.
     verified_reading: Option<Now>,
-    /// The height that the current poll has seen first.
-    polled_height: Option<Height>,
+    is_polling: bool,
+    barrier: Option<PassedBarrier>,
     /// The error of each outcome `Refused`, until the application takes it.
     pub refusal_errors: BTreeMap<TransactionId, ClientError>,
     /// The application has stored these bytes, so they survive a restart.
@@ -115,7 +115,8 @@ impl Process {
             default_session,
             clock: SigningClock::default(),
             verified_reading: None,
-            polled_height: None,
+            is_polling: false,
+            barrier: None,
             refusal_errors: BTreeMap::new(),
             unresolved,
             scans,
@@ -138,8 +139,8 @@ impl Process {
         self.library.restart_process(self.config.build_library());
         self.library.wall = wall;
         (self.process_number, self.has_read_fast_clock) = (self.process_number + 1, false);
-        (self.sessions, self.default_session, self.clock, self.verified_reading, self.polled_height) =
-            Default::default();
+        (self.sessions, self.default_session, self.clock) = Default::default();
+        (self.verified_reading, self.is_polling, self.barrier) = Default::default();
         for submission in std::mem::take(&mut self.unresolved).into_values() {
             self.submit_transaction(submission.transaction, true, context);
         }
@@ -162,23 +163,30 @@ impl Process {
         let wall = Timestamp(context.wall.0.saturating_add_signed(self.clock_offset_ms * 1000));
         let now = Now { monotonic: context.now, wall };
         self.clock.record_header(self.library.block_time, context.now);
-        if let Some(polled_height) = self.polled_height {
-            self.clock.record_header(context.checker.get_block_time(), context.now);
-            if polled_height < context.checker.get_height() {
-                self.clock.record_progress(now);
+        if self.is_polling {
+            let (height, block_time) = (context.checker.get_height(), context.checker.get_block_time());
+            self.clock.record_header(block_time, context.now);
+            self.barrier.take_if(|barrier| barrier.is_expired(context.now));
+            let block_interval = self.config.genesis.block_interval;
+            let barrier =
+                self.barrier.get_or_insert(PassedBarrier { started_at: now, height, block_interval });
+            if barrier.proves_fast_clock(height, block_time, context.now) {
+                self.clock.record_fast_clock(now);
             }
         }
         let time = self.clock.get_time(context.defect != Some(Defect::UncappedClock), now);
-        self.polled_height.take_if(|_| time.is_some());
+        if time.is_some() {
+            (self.is_polling, self.barrier) = Default::default();
+        }
         self.library.wall = time.unwrap_or_else(|| self.clock.compute_window_time(now));
         self.verified_reading = time.map(|_| now);
     }
 
     /// Returns whether the process can sign in this step. Otherwise it polls until it can.
     pub fn verify_clock(&mut self, context: &mut Context<'_>) -> bool {
-        if self.verified_reading.is_none() && self.polled_height.is_none() {
+        if self.verified_reading.is_none() && !self.is_polling {
             context.count_effect("polls of the clock");
-            self.polled_height = Some(context.checker.get_height());
+            self.is_polling = true;
             self.read_clocks(context);
         }
         self.verified_reading.is_some()
