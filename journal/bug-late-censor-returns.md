@@ -13,6 +13,6 @@
 **Test:** `late_censor_that_fails_its_rounds_gets_no_turn_after_its_second_suspension`.
 
 The test first had three seeds and began at 15 s. That cut the tail of the censors' first return, which ends at 14 to 16 s: a model reviewer found a later turn in 4 of 160 seeds before
-[bounded recovery](bounded-validator-recovery.md), and in 4 of 80 after it, and none of them after 17 s. It now has 12 seeds, and covers the 25 s from then on.
+[bounded recovery](bounded-validator-recovery.md), and in 4 of 80 after it, and none of them after 17 s. It now has 12 seeds, and covers the 25 s from then on. Without the fix, two of its first four seeds fail.
 
 **Cost:** An honest proposer that is too late for two turns in a row is skipped as long as one whose two late blocks commit.
