@@ -45,6 +45,28 @@ After a link pause of 8 s, service was normal in 5 s, but 1,707 of the backlog's
 
 `readTimeoutMs` is the deadline of `8 T`, because one connection also carries bulk reads. It gains little here, as a timeout closes the connection.
 
+## One endpoint held the window
+
+A model tester found two regressions from commit 8ed013ae, with four validators of which the first had a fault.
+
+| Fault | Failed reads before | Now |
+|---|---|---|
+| It is paused, and 100 bulk reads follow | 96 of those 100. 32 held every permit for 16 s, and no short call detected the pause | 0 |
+| Its link has 20 KB/s, at 50 reads a second | 926 of 1,600. Its answers extended the timeouts, and the window hid the backlog from them | 0 |
+
+**Cause.** A timeout used to detect a lack of throughput, because the queue was at the node. The window moved the queue into the client, where nothing observed it. Stricter timeouts or an aging round trip would miss a node that serves 200 of 300 reads a second, at 160 ms each.
+
+**Design** (`transport/saturation.ts`). The backlog is sampled once per `T`, after a probe if the endpoint is idle. Reads leave the endpoint for `8 T` if the backlog exceeds `4 T` of its answers, or has not shrunk in `3 T`. Its open reads lose their permits, and each failover has its own deadline. Sessions and streams stay.
+
+| Rule for the move | Seconds to normal service after a link pause |
+|---|---|
+| The backlog will outlast its deadline, by one second of samples | Over 16, twice: the pause itself caused a move |
+| The same after a probe, over 2 s, and with a margin of 4 | 4, 13 (beside a second run), 2, over 16, 2 |
+| The present one | 3, 2 alone. 13, 2, 2, 2 with two runs at a time on three busy cores, and no move in any. The library without this change took 4 and 11 in that way |
+
+A wrong move sustains itself on a full link: the distant endpoint adds its certificates, so the backlog stops shrinking there too. That is why no rule projects the drain rate.
+**What remains:** a backlog below `4 T` of answers that shrinks, but too slowly, causes no move. A slow endpoint is tried again every `8 T`, which delays some reads by up to 8 s.
+
 ## Bounds
 
 `T` is `requestTimeoutMs`, and `n` the number of endpoints.
@@ -52,7 +74,8 @@ After a link pause of 8 s, service was normal in 5 s, but 1,707 of the backlog's
 | Kind | Bound |
 |---|---|
 | Each call of a read | One permit of the window, which it awaits for at most `8 T`, its deadline |
-| Failover or further round after a timeout, a disconnection or `retry: later` | One token, which it awaits until the deadline. At most three rounds, and none begins after the deadline |
+| Move from a saturated endpoint | One per `1.5 T`, which frees the permits of one window. One probe per `T` while reads wait and it is idle |
+| Failover or further round after a timeout, a disconnection or `retry: later` | One token, which it awaits for at most `8 T`. At most three rounds, and none begins after the deadline |
 | Failover after another error, or a failed handshake | No token, as no overload causes it. At most `n - 1` per round |
 | Extension of a timeout | Three, each of at most the timeout |
 | Repetition of an outdated read | One, and only after a later block was proven |
@@ -70,7 +93,7 @@ After a link pause of 8 s, service was normal in 5 s, but 1,707 of the backlog's
 | Snapshot of a book | One read per 200 ms, until `streamTimeoutMs` |
 | Resend after `RateLimited` or `PredecessorMissing` | After 50 ms to 1 s, as the node asks. At most 4,096 transactions of a session |
 | Resend after a failure | Once to each endpoint, and then a pause of 200 ms, until the refusal or the end of the window |
-| [Copy to a standby](typescript-copies.md) | After a timeout, only the oldest transaction, or 33 from a removal. Before a cancel, all. Each goes once to each of at most three. A further standby per `resendTimeoutMs`, or per 100 ms before a cancel, or after a failure, which excludes that one for 1 s |
+| [Copy to a standby](typescript-copies.md) | After a timeout, only the oldest transaction, or 33 from a removal. Before a cancel, all. Each goes once to each of at most three at a time. A further standby per `resendTimeoutMs`, or per 100 ms before a cancel, or after a failure, which excludes that one for 1 s |
 | Failover without a confirmation | After two timeouts, which double from `resendTimeoutMs` to eight times that. At least four times that while reads wait and the endpoint answers |
 | Return of a busy session to the preferred endpoint | Once per 5 s, or per suspension that ends |
 | Fee check before a waiting cancel | 64 transactions per 100 ms, block interval or quarter of the cancel's age, whichever is longest |

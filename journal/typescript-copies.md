@@ -22,6 +22,9 @@ The probes, their ages, the exclusions and the exception from the pause are dele
 
 **Wrong guess.** The first version kept the copies with the attempt. At a move, a later payment that the new endpoint already held then counted as unaccepted, and the cancel passed it. They are now counted on the transaction.
 
+**A regression,** found by a model tester: behind four endpoints that answer `pending` and drop it, a payment expired without reaching the fifth. Each failover restarted the copies at the front of the list, and three such standbys excluded any other.
+Endpoints that have not had the session's transactions now go first, a fourth standby replaces the oldest, and the session moves to the standby that has proven the transaction, before one that has only accepted it. The payment is confirmed after 8.5 s (commit 8ed013ae: 15.7 s).
+
 **Cost.** Only if the limit lasts, and a standby is silent or drops transactions, does the cancel wait for up to 1 s. A copied transaction may have spread, so it ends as `expired` instead of `refused`.
 
 **Tests.** "a rate limit before a cancel" and "the active endpoint" in `submission.test.js`. The scripts of the five earlier fixes pass unchanged.

@@ -20,3 +20,6 @@ An external signer got concurrent calls when a window ended during one, and [a c
 - A fixed timeout would fail every skip of a signer that takes 6 s, so it is twice the longest answer, up to 60 s.
 
 **Cost.** A remote signer with 50 ms per call signs 20 transactions a second, unless it declares `maxConcurrentCalls`. A `SigningKey` has no queue.
+
+**A cancel expired in that queue,** as a model tester found, behind 120 payments of a signer with 250 ms per call. Removals and skips now pass the calls of other sessions, together with their own predecessors, and that cancel takes 0.5 s. A removal passes its own session only after three quarters of its lifetime, because that expires what it passes.
+The window is still fixed at the call, so 23 of those payments expire. If it were fixed after the wait, an order could get a later `validFrom` than a cancel that was called after it, by another signer or with priority, and would outlast that cancel.

@@ -23,6 +23,8 @@ export class CopySender {
   #standbys: Standby[] = [];
   #addedAt = 0;
   #neededAt = 0;
+  /** The endpoints that have had the session's transactions. The others go first, so that each gets its turn. */
+  readonly #tried = new Set<Endpoint>();
   readonly #failureTimes = new Map<Endpoint, number>();
 
   constructor(
@@ -34,20 +36,26 @@ export class CopySender {
     this.#standbys = [];
   }
 
-  /** Adds the next standby if none is left, or the last one was added `intervalMs` ago. Returns whether there is any. */
+  /**
+   * Adds the next standby if none is left, or the last one was added `intervalMs` ago. Beyond `MAX_STANDBY_COUNT`, it
+   * replaces the oldest, once per `resendTimeoutMs`. Returns whether there is any.
+   */
   addStandby(active: Endpoint, now: number, intervalMs: number): boolean {
     // Those of an earlier delay may have failed since.
     if (now - this.#neededAt > RETRY_INTERVAL_MS) this.removeStandbys();
     this.#neededAt = now;
     const { length } = this.#standbys;
-    if (length >= MAX_STANDBY_COUNT || (length > 0 && now - this.#addedAt < intervalMs)) return true;
+    const minIntervalMs = length < MAX_STANDBY_COUNT ? 0 : this.pool.settings.resendTimeoutMs;
+    if (length > 0 && now - this.#addedAt < Math.max(intervalMs, minIntervalMs)) return true;
     const excluded = new Set([active, ...this.#standbys.map(({ endpoint }) => endpoint)]);
     for (const [endpoint, time] of this.#failureTimes)
       if (now - time < RETRY_INTERVAL_MS) excluded.add(endpoint);
     if (this.pool.isExhausted(excluded)) return length > 0;
-    const endpoint = this.pool.selectEndpoint(excluded);
+    const endpoint = this.pool.selectEndpoint(excluded, (other) => !this.#tried.has(other));
     if (endpoint.suspendedUntil !== undefined) return length > 0;
-    this.#standbys.push({ endpoint, copies: new WeakMap() });
+    if (this.#tried.has(endpoint)) this.#tried.clear();
+    this.#tried.add(active).add(endpoint);
+    this.#standbys = [...this.#standbys, { endpoint, copies: new WeakMap() }].slice(-MAX_STANDBY_COUNT);
     this.#addedAt = now;
     return true;
   }

@@ -312,8 +312,9 @@ export class SendQueue {
     if (!attempt) return;
     const isOverdue = attempt.overdueAt !== undefined;
     const { acceptingStandby, confirmingEndpoint, copyCount } = delivery;
-    const standby = acceptingStandby ?? (copyCount > 0 ? confirmingEndpoint : undefined);
     let { endpoint } = attempt;
+    // A standby that drops transactions accepts them too, so a proof counts first.
+    const standby = copyCount > 0 && confirmingEndpoint !== endpoint ? confirmingEndpoint : acceptingStandby;
     if (standby && standby !== endpoint && (isOverdue || !delivery.isAccepted)) {
       if (isOverdue) endpoint.beginSuspension();
       endpoint = standby;

@@ -63,10 +63,18 @@ export class ReadWindow {
   #baselineExpiresAt = 0;
   /** Until this many further reads have measured the baseline, at most `MIN_WINDOW` are in flight. */
   #missingSampleCount = 0;
+  /** The permits of earlier generations have been revoked. */
+  #generation = 0;
   readonly #waiters: Waiter[] = [];
 
   get hasBacklog(): boolean {
     return this.#waiters.length > 0;
+  }
+
+  /** Returns the number of waiting reads, and how long the oldest has waited. */
+  measureBacklog(): { length: number; waitMs: number } {
+    const now = performance.now();
+    return { length: this.#waiters.length, waitMs: now - (this.#waiters[0]?.queuedAt ?? now) };
   }
 
   get #hasFreePermit(): boolean {
@@ -77,7 +85,8 @@ export class ReadWindow {
   async runRead<T>(read: () => Promise<T>, deadline: number): Promise<T | undefined> {
     if (this.#hasFreePermit) this.#permitCount++;
     else if (!(await waitInQueue(this.#waiters, deadline))) return undefined;
-    const [startedAt, openCount, isSample] = [
+    const [generation, startedAt, openCount, isSample] = [
+      this.#generation,
       performance.now(),
       ++this.#openCount,
       this.#missingSampleCount > 0,
@@ -85,17 +94,31 @@ export class ReadWindow {
     try {
       return await read();
     } finally {
-      this.#recordLatency(performance.now() - startedAt, openCount, isSample);
-      this.#openCount--;
-      this.#permitCount--;
-      while (this.hasBacklog && this.#hasFreePermit) {
-        const recentAt = performance.now() - MAX_RECENT_WAIT_MS;
-        const recentIndex = findPartitionPoint(this.#waiters, ({ queuedAt }) => queuedAt < recentAt);
-        const index =
-          ++this.#grantCount % OLDEST_READ_PERIOD ? Math.min(recentIndex, this.#waiters.length - 1) : 0;
-        if (this.#waiters.splice(index, 1)[0]?.endWait()) this.#permitCount++;
-        else this.#grantCount--;
+      if (generation === this.#generation) {
+        this.#recordLatency(performance.now() - startedAt, openCount, isSample);
+        this.#openCount--;
+        this.#permitCount--;
+        this.#grantPermits();
       }
+    }
+  }
+
+  /** The open reads continue, but no longer count toward the window or its latency. */
+  revokePermits(): void {
+    this.#generation++;
+    this.#permitCount -= this.#openCount;
+    this.#openCount = 0;
+    this.#grantPermits();
+  }
+
+  #grantPermits(): void {
+    while (this.hasBacklog && this.#hasFreePermit) {
+      const recentAt = performance.now() - MAX_RECENT_WAIT_MS;
+      const recentIndex = findPartitionPoint(this.#waiters, ({ queuedAt }) => queuedAt < recentAt);
+      const index =
+        ++this.#grantCount % OLDEST_READ_PERIOD ? Math.min(recentIndex, this.#waiters.length - 1) : 0;
+      if (this.#waiters.splice(index, 1)[0]?.endWait()) this.#permitCount++;
+      else this.#grantCount--;
     }
   }
 

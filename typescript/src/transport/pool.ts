@@ -12,6 +12,7 @@ import type { Settings } from "../options.js";
 import { SharedTasks, sleepFor } from "../utilities.js";
 import { ReadWindow, RetryBudget } from "./budget.js";
 import { BULK_TIMEOUT_FACTOR, Endpoint } from "./endpoint.js";
+import { SaturationMonitor } from "./saturation.js";
 
 /** The pause after every endpoint has failed once. */
 export const RETRY_DELAY_MS = 200;
@@ -33,6 +34,7 @@ export class EndpointPool {
   readonly endpoints: Endpoint[];
   readonly budget = new RetryBudget();
   readonly #window = new ReadWindow();
+  readonly #monitor: SaturationMonitor;
   readonly #probes = new SharedTasks<Endpoint, void>();
   readonly #lagChecks = new SharedTasks<Endpoint, void>();
   readonly #surveys = new Map<Endpoint, { dueAt: number; intervalMs: number }>();
@@ -47,18 +49,28 @@ export class EndpointPool {
     getVerifiedHeight: () => number,
   ) {
     this.endpoints = settings.endpoints.map((address) => new Endpoint(address, settings, getVerifiedHeight));
+    this.#monitor = new SaturationMonitor(
+      this.#window,
+      this.endpoints,
+      settings.requestTimeoutMs,
+      (endpoint) => this.#probeEndpoint(endpoint),
+    );
     this.#isCurrent = isCurrent;
     this.#isStuck = isStuck;
   }
 
-  /** Returns the best endpoint outside `tried`, and adds it there. A full `tried` is cleared first. */
-  selectEndpoint(tried: Set<Endpoint>): Endpoint {
+  /**
+   * Returns the best endpoint outside `tried`, and adds it there. A full `tried` is cleared first. A healthy one
+   * for which `isPreferred` holds goes before the others.
+   */
+  selectEndpoint(tried: Set<Endpoint>, isPreferred = (_: Endpoint) => true): Endpoint {
     if (this.isExhausted(tried)) tried.clear();
     for (const endpoint of this.endpoints) {
-      if (performance.now() >= (endpoint.suspendedUntil ?? Infinity)) this.#probeEndpoint(endpoint);
+      if (performance.now() >= (endpoint.suspendedUntil ?? Infinity)) void this.#probeEndpoint(endpoint);
     }
     const candidates = this.endpoints.filter((endpoint) => !tried.has(endpoint));
-    const healthy = candidates.filter(({ suspendedUntil }) => suspendedUntil === undefined);
+    let healthy = candidates.filter(({ suspendedUntil }) => suspendedUntil === undefined);
+    if (healthy.some(isPreferred)) healthy = healthy.filter(isPreferred);
     const maxRoundTripMs =
       Math.min(...healthy.map((it) => it.distanceMs)) * DISTANCE_FACTOR + NEAR_ROUND_TRIP_MS;
     const selected =
@@ -85,7 +97,7 @@ export class EndpointPool {
 
   /**
    * Returns the first result of `request`. After transient errors, it tries all endpoints again. After its deadline, it
-   * waits for no permit or token, and begins no round. A read that `isNested` in the verification of another uses the permit of that.
+   * begins no round. A read that `isNested` in the verification of another uses the permit of that.
    */
   async tryEndpoints<T>(
     request: (endpoint: Endpoint) => Promise<T>,
@@ -101,8 +113,11 @@ export class EndpointPool {
       const [tried, endpointsWithoutHeight] = [new Set<Endpoint>(), [] as Endpoint[]];
       const callEndpoint = async () => {
         if (tried.size === 0) errors = [];
-        const endpoint = first && tried.size === 0 ? first : this.selectEndpoint(tried);
+        const endpoint =
+          first && tried.size === 0 ? first : this.selectEndpoint(tried, this.#monitor.hasCapacity);
+        const read = { endpoint };
         tried.add(endpoint);
+        this.#monitor.openReads.add(read);
         try {
           return { value: await request(endpoint) };
         } catch (cause) {
@@ -111,13 +126,20 @@ export class EndpointPool {
           errors.push(error);
           if (endpoint.lacksFutureHeight(error)) endpointsWithoutHeight.push(endpoint);
           return null;
+        } finally {
+          this.#monitor.openReads.delete(read);
         }
       };
       while (!this.isExhausted(tried)) {
         // An overload causes only transient errors, so the calls after others need no token.
         const needsToken = tried.size === 0 ? round > 1 : getRetryDelay(errors.at(-1)) < Infinity;
-        if (needsToken && !(await this.budget.waitForToken(deadline))) throw selectError(errors, timeoutMs);
-        const result = await (isNested ? callEndpoint() : this.#window.runRead(callEndpoint, deadline));
+        // One endpoint can withhold a bulk answer until `deadline`, so each failover has its own.
+        const callDeadline = tried.size === 0 ? deadline : performance.now() + timeoutMs;
+        if (needsToken && !(await this.budget.waitForToken(callDeadline)))
+          throw selectError(errors, timeoutMs);
+        const reading = isNested ? callEndpoint() : this.#window.runRead(callEndpoint, callDeadline);
+        this.#monitor.startIfBacklogged();
+        const result = await reading;
         if (result === undefined) throw selectError(errors, timeoutMs);
         if (!result) continue;
         this.budget.recordSuccess(needsToken);
@@ -159,8 +181,8 @@ export class EndpointPool {
   }
 
   /** Runs in the background, so that no request waits for a node that is still down. */
-  #probeEndpoint(endpoint: Endpoint): void {
-    void this.#probes.joinTask(endpoint, async () => {
+  #probeEndpoint(endpoint: Endpoint): Promise<void> {
+    return this.#probes.joinTask(endpoint, async () => {
       this.budget.chargeTokens(1);
       const { suspensionCount } = endpoint;
       if (!(await this.#isCurrent(endpoint).catch(() => false))) endpoint.beginSuspension();
@@ -174,12 +196,13 @@ export class EndpointPool {
     if (performance.now() < dueAt || !this.budget.takeSpareTokens(0)) return;
     const nextIntervalMs = Math.min(2 * intervalMs, MAX_SURVEY_INTERVAL_MS);
     this.#surveys.set(endpoint, { dueAt: performance.now() + intervalMs, intervalMs: nextIntervalMs });
-    this.#probeEndpoint(endpoint);
+    void this.#probeEndpoint(endpoint);
   }
 
   close(): void {
     for (const endpoint of this.endpoints) endpoint.close();
     this.budget.releaseWaiters();
+    this.#monitor.close();
   }
 }
 

@@ -98,6 +98,40 @@ describe("a burst of reads", () => {
   });
 });
 
+describe("no read fails beside a healthy endpoint", () => {
+  const OPTIONS = { requestTimeoutMs: 1000 };
+
+  test.each([
+    ["is paused", { getAccount: withholdAnswer, getBlock: withholdAnswer }, 0],
+    ["withholds only bulk answers", {}, MIN_WINDOW],
+  ])("if the first one %s, and holds every permit", async (_, overrides, expectedOpenCount) => {
+    const faulty = await startNode(chain, { ...overrides, getOpenOrders: withholdAnswer });
+    const healthy = await startNode(chain, { getOpenOrders: () => chain.proveState() });
+    const client = createClient([faulty, healthy], { ...OPTIONS, connectTimeoutMs: 1000 });
+    const reads = repeatCall(100, () => client.getOpenOrders(key.address));
+    await client.getBalances(key.address);
+    await Promise.all(reads.slice(expectedOpenCount));
+    expect(healthy.countCalls("getOpenOrders")).toBe(100 - expectedOpenCount);
+    await Promise.all(reads);
+  });
+
+  test.each([1, 3])("if the first %i serve fewer than the client reads", async (slowCount) => {
+    const startThrottledNode = () => {
+      let previousAnswer = Promise.resolve();
+      const getAccount = () => {
+        previousAnswer = previousAnswer.then(() => sleepFor(25));
+        return previousAnswer.then(() => chain.proveState());
+      };
+      return startNode(chain, { getAccount });
+    };
+    const nodes = [...(await Promise.all(repeatCall(slowCount, startThrottledNode))), await startNode(chain)];
+    const client = createClient(nodes, OPTIONS);
+    // One throttled node needs 20 s for these, and the deadline is 8 s.
+    await Promise.all(repeatCall(800, () => client.getBalances(key.address)));
+    expect(nodes.at(-1).countCalls("getAccount")).toBeGreaterThan(400);
+  });
+});
+
 /**
  * Runs a backlog of reads over a link with `roundTripMs`, which serves one per `serviceMs`. Other traffic delays the first
  * 200 by `initialDelayMs`. Returns the most reads in flight near the end.

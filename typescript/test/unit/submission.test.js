@@ -256,6 +256,18 @@ describe("a rate limit before a cancel", () => {
     expect(await listStatuses(outcomes)).toEqual(["confirmed", "confirmed", "confirmed"]);
   });
 
+  test("causes no resend loop if the standby accepts the copies and then disconnects", async () => {
+    const sendTransactions = ({ transactions }, { socket }) => {
+      setImmediate(() => socket.close());
+      return transactions.map(() => PENDING);
+    };
+    const nodes = [await startLimitedNode(), await startNode(chain, { sendTransactions })];
+    await submitOperations(createClient(nodes), [transfer, cancel]);
+    await expectSendCounts(nodes, [1, 1]);
+    advanceMonotonicClock(250);
+    await expectSendCounts(nodes, [2, 1]);
+  });
+
   test("omits no pause if all endpoints then refuse", async () => {
     const nodes = [await startLimitedNode(), await startInterceptingNode(() => MEMPOOL_FULL)];
     await submitOperations(createClient(nodes), [transfer, cancel]);
@@ -341,6 +353,23 @@ describe("the active endpoint", () => {
     await submitOperations(client, [transfer], { session });
     await sleepFor(200);
     expect(nodes[1].calls.flatMap(({ params }) => params.transactions ?? [])).toHaveLength(1);
+  });
+
+  test.each([4, 8])("is the honest one within the lifetime, behind %i that drop payments", async (count) => {
+    const advanceMonotonicClock = mockMonotonicClock(true);
+    const dropping = await Promise.all(Array.from({ length: count }, startBackloggedNode));
+    const client = createClient([...dropping, await startNode(chain)], {
+      resendTimeoutMs: 1000,
+      maxBlockAgeMs: 1e6,
+    });
+    const outcomes = await submitOperations(client, Array(3).fill(transfer));
+    for (let elapsedMs = 0; elapsedMs < 24_000 && listExecutedOperations().length === 0; elapsedMs += 500) {
+      await sleepFor(100).then(() => client.getStatus());
+      advanceMonotonicClock(500);
+    }
+    expect(listExecutedOperations()).not.toEqual([]);
+    // The clock is frozen, so the others follow without a timeout.
+    expect(await listStatuses(outcomes)).toEqual(Array(3).fill("confirmed"));
   });
 
   test("is left if it withholds the confirmations of what it executes", async () => {
