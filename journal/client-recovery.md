@@ -57,6 +57,31 @@ An endpoint that keeps answering a backlog is therefore not suspended for a late
 
 The router already left such a node by comparing heights. What changed is for clients that it does not cover: a read's `NodeBehind` suspends the endpoint, and a node that is 1 s behind lets no call wait.
 
+## A backlog at one faulty endpoint
+
+A model tester found that this design failed reads beside three healthy endpoints, where commit 8ed013ae failed none. Two assumptions were wrong:
+
+- **That an overflow is the client's overload.** A read that overflowed a window paid a token for its first call, so one slow endpoint drained the budget. Now the first call that is *sent* is free. It duplicates no answer,
+  and an endpoint can cost only as many tokens as its window admits calls, which shrinks with each late one.
+- **That a backlog excuses a timeout.** A faulty endpoint creates its own backlog, so it was never suspended. Now the excuse ends when another endpoint answers the same read within a quarter of the timeout.
+
+| Fault of the first of four endpoints; 300 reads/s for 40 s | Failed of 12,000: before | Now | Slowest read |
+|---|---|---|---|
+| A link of 150 KB/s | 3,331 | 0 | 2.3 s |
+| It answers probes, and withholds `getAccount` | 2,072 | 0 | 1.6 s |
+
+The pause of 3 s still fails no read, and the recovery takes 1 s at 120 Mbit/s and 3 s at 27. These are single runs, with both changes. `read_backlogs.rs` has the regression tests.
+**The cost:** overflowing reads now reach more connections of a shared link. After a pause of 6 s at 27 Mbit/s, the recovery took 9 s instead of 5 s, and 1,956 reads failed instead of 1,680 (one run each).
+Such an endpoint passes its probes, so it is tried again after each suspension, which doubles up to 30 s. Each trial delays the reads of about 2 s.
+A refund for every successful hedge was not taken: on a shared link, those hedges are the duplicates that the budget bounds.
+
+## Open
+
+With 100 validators at 20,000 tx/s, one region of 25 was frozen for 15 s. Its client had a p99 of 1.2 to 1.7 s meanwhile (8ed013ae: about 600 ms), with 28% of the tail at one standby. The router's model does not show that concentration.
+After the freeze it had 1,232 `QueueFull` refusals and 460 expiries (8ed013ae lost 409), with 12% of the tail at a local node that was still catching up.
+A probable cause: the first node that resumes has no available peer, so it returns after one probe, and it is the only near endpoint, so every route moves to it.
+`routes_do_not_concentrate_on_the_first_node_that_resumes` shows that move. Untried: a limit on the routes that a returning node takes per probe.
+
 ## Options that were not taken
 
 - **`timeoutMs` as a parameter of each read.** Nodes refuse unknown parameters, so a new library could not have read from an old node. The value is the same for all calls of a connection anyway.
@@ -73,7 +98,7 @@ T is `request_timeout` (1.5 s), and R is `resend_timeout` (1 s).
 
 | Mechanism | Bound |
 |---|---|
-| Retry, hedge or new connection of a read | One token each: a tenth of the successes, 10 per second, a reserve of 2,048. None after 8 T. At most three connections to one endpoint, and one final repetition per failed call |
+| Retry, hedge or new connection of a read | One token for each call after the first that was sent: a tenth of the successes, 10 per second, a reserve of 2,048. None after 8 T. At most three connections to one endpoint, and one final repetition per failed call |
 | Calls after a refusal, in a read that succeeds | Refunded. `max_read_attempt_count` (4) endpoints, and further ones only if they are known to be current |
 | Asking on after `unknown`; after `HistoryPruned` | Free: four endpoints; each endpoint once. No lag causes either |
 | Repetition after a change proof; after an outdated answer | Once per call; twice per read |

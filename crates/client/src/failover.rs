@@ -4,6 +4,7 @@
 //! [`RetryBudget`](crate::retry_budget::RetryBudget), and starts only before the deadline of the read.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -20,6 +21,8 @@ use crate::{Client, ClientError, VerificationError};
 
 /// The deadline of a read, in timeouts of one call.
 const DEADLINE_FACTOR: u32 = 8;
+/// An answer is prompt within the timeout of a call divided by this, which is half the latency of a full window.
+const PROMPT_ANSWER_DIVISOR: u32 = 4;
 
 /// What the calls of one read share.
 struct Read<'a, B, V> {
@@ -256,6 +259,20 @@ impl Client {
         }
     }
 
+    /// A backlog excuses a timeout only while the client or its link may be the bottleneck. A valid answer from `index` to
+    /// the same read, with a short `latency`, shows that they are not.
+    fn suspend_slower_endpoints(&self, account: &ReadAccount<'_>, index: EndpointIndex, latency: Duration) {
+        if latency
+            > self.purpose.get_call_timeout(self.context.config.request_timeout) / PROMPT_ANSWER_DIVISOR
+        {
+            return;
+        }
+        let backlogged_endpoints = std::mem::take(&mut *account.backlogged_endpoints.lock());
+        for slower in backlogged_endpoints.into_iter().filter(|other| *other != index) {
+            self.context.get_endpoint(slower).report_fault(Fault::Unresponsive);
+        }
+    }
+
     async fn ask_endpoint<P: Serialize + Send + Sync, R: ReadResult, T>(
         &self,
         read: &Read<'_, impl Fn(Height) -> P, impl Fn(Height, R) -> Result<T, VerificationError>>,
@@ -277,10 +294,12 @@ impl Client {
             Ok::<(_, R), ClientError>((min_height, result?))
         };
         let epoch = self.get_verifier().get_epoch();
+        let started_at = Instant::now();
         let (min_height, result) = ask().await?;
         match (read.verify)(min_height, result) {
             Ok(value) => {
                 endpoint.report_answer(self.purpose);
+                self.suspend_slower_endpoints(&read.account, index, started_at.elapsed());
                 return Ok(value);
             }
             Err(error) => endpoint.follow_changes(epoch, Instant::now(), error).await?,

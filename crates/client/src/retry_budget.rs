@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::read_window::MAX_WINDOW_SIZE;
+use crate::routing::EndpointIndex;
 
 /// Time alone adds one token per interval, so that a client without successes still tries its endpoints.
 const TOKEN_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,6 +36,8 @@ pub(crate) struct ReadAccount<'a> {
     token_count: AtomicU32,
     /// A call has exceeded `request_timeout`, and stays open.
     pub late_signal: Notify,
+    /// Where the read has timed out behind other reads, in the window's queue or in flight.
+    pub backlogged_endpoints: Mutex<Vec<EndpointIndex>>,
 }
 
 impl RetryBudget {
@@ -44,8 +47,15 @@ impl RetryBudget {
     }
 
     pub fn start_read(&self) -> ReadAccount<'_> {
-        let (needs_token, refusal_count, token_count, late_signal) = Default::default();
-        ReadAccount { budget: self, needs_token, refusal_count, token_count, late_signal }
+        let (needs_token, refusal_count, token_count, late_signal, backlogged_endpoints) = Default::default();
+        ReadAccount {
+            budget: self,
+            needs_token,
+            refusal_count,
+            token_count,
+            late_signal,
+            backlogged_endpoints,
+        }
     }
 
     fn read_time(&self) -> MonotonicTime {
@@ -72,7 +82,8 @@ impl ReadAccount<'_> {
         !self.needs_token.load(Relaxed) || self.budget.has_token(&self.budget.bucket.lock())
     }
 
-    /// Call it directly before each call, and send none if it returns false. The first is free.
+    /// Call it directly before each call, and send none if it returns false. The first that is sent is free,
+    /// so an endpoint can cost no more tokens than its window admits calls.
     pub fn try_charge_call(&self) -> bool {
         if !self.needs_token.swap(true, Relaxed) {
             return true;
@@ -80,11 +91,6 @@ impl ReadAccount<'_> {
         let has_token = self.budget.try_take_token();
         self.token_count.fetch_add(has_token.into(), Relaxed);
         has_token
-    }
-
-    /// The read has been refused for the client's own backlog, so its first call is no longer free.
-    pub fn record_overflow(&self) {
-        self.needs_token.store(true, Relaxed);
     }
 
     /// The node lacks the data, or the client lacked a proof of its epoch. No lag causes that, so the next call is free.

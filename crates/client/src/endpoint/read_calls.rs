@@ -137,8 +137,9 @@ impl Endpoint {
         state.pauses.check_method(method)?;
         match permit {
             Some(permit) if account.try_charge_call() => Ok(Some((connection, permit))),
-            _ => {
-                account.record_overflow();
+            Some(_) => Err(self.build_overflow_error()),
+            None => {
+                account.backlogged_endpoints.lock().push(self.index);
                 Err(self.build_overflow_error())
             }
         }
@@ -166,7 +167,9 @@ impl Endpoint {
         let answer = call.answer.as_mut().expect("the call is open");
         let mut result = connection.wait_for_answer(&mut *answer).await;
         if result.is_none() && !connection.is_bulk() && connection.get_received_bytes() > byte_count {
-            if !follows_backlog {
+            if follows_backlog {
+                account.backlogged_endpoints.lock().push(self.index);
+            } else {
                 self.report_fault(Fault::Unresponsive);
             }
             account.late_signal.notify_one();

@@ -111,3 +111,16 @@ fn height_that_only_frozen_nodes_have_shown_suspends_no_other_node() {
     assert!(summary.refused_count == 0 && summary.max_latency <= 2400);
     assert_eq!(network.activations.len(), REGION_SIZE);
 }
+
+#[test]
+#[should_panic(expected = "routes have moved to the first node that resumed")]
+fn routes_do_not_concentrate_on_the_first_node_that_resumes() {
+    let mut network = start_network(2500);
+    network.behaviors[..REGION_SIZE].fill(Behavior::Frozen);
+    network.run_load(6000, 2);
+    network.activations.clear();
+    network.behaviors[19] = Behavior::Healthy;
+    network.run_load(5000, 2);
+    let route_count = network.activations.iter().filter(|(_, endpoint)| *endpoint == 19).count();
+    assert!(route_count <= REGION_SIZE / 5, "{route_count} routes have moved to the first node that resumed");
+}

@@ -37,6 +37,7 @@ mod partitioned_nodes;
 mod protocol;
 mod proxy;
 mod rate_limits;
+mod read_backlogs;
 mod read_overload;
 mod read_recovery;
 mod retired_sets;
