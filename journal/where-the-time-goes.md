@@ -128,3 +128,16 @@ The limit is still 234 / 290. The first and last columns include their faults, d
 | 16 validators, 20,000 tx/s, 15 s: p50; p99 | 266 to 268; 354 | 266 to 268; 354 to 358 |
 | Cores; peak RSS in MB | 0.89 to 0.94; 372 to 385 | 0.94 to 0.96; **541 to 548** |
 | Four validators on two cores each, 12 s: p50; p99; cores | 276 to 281; 420 to 422; 0.65 to 0.74 | 279; 420 to 424; 0.70 to 0.72 |
+
+Four validators with 7 cores each and a presigned load for 15 s, in three alternating runs of 8ed013ae and f6738a85:
+
+| | 8ed013ae | f6738a85 |
+|---|---|---|
+| 230,000 tx/s, all confirmed: p50 | 514, 475, 483 | 444, 434, 440 |
+| p99 | 893, 725, 758 | 745, 676, 713 |
+| Cores of the busiest validator | 4.4 to 4.7 | 4.6 to 4.8 |
+| Its busiest serial threads | `execution` 0.61 to 0.65; `engine` 0.58 to 0.61 | `pool` 0.56 to 0.59; `application` 0.46 to 0.48 |
+| 300,000 offered: confirmed per second | 219,000, 217,000, 222,000 | 226,000, 223,000, 225,000 |
+
+The split and the pipeline together shorten the median by a tenth, and **raise the highest rate by only 3%.** No thread is saturated on average there, and admission refuses the excess.
+The block cost limit and the submission path, which were not changed, are the next candidates.
