@@ -70,7 +70,9 @@ A model tester found that this design failed reads beside three healthy endpoint
 | A link of 150 KB/s | 3,331 | 0 | 2.3 s |
 | It answers probes, and withholds `getAccount` | 2,072 | 0 | 1.6 s |
 
-The pause of 3 s still fails no read, and the recovery takes 1 s at 120 Mbit/s and 3 s at 27. These are single runs, with both changes. `read_backlogs.rs` has the regression tests.
+The pause of 3 s still fails no read, and the recovery takes 1 s at 120 Mbit/s and 3 s at 27. These are single runs, with both changes.
+`checks/reproductions/reads-fail-beside-healthy-endpoints` runs both cases, outside CI. `read_backlogs.rs` has one test for each change, and both fail on the code before the fix.
+Its first three tests applied a timed load through a throttling or withholding proxy, and passed without the fix. The present ones time out all queued reads in one step of a paused clock, and count the reads that reach the endpoint after a hedge. Neither has a slow link.
 **The cost:** overflowing reads now reach more connections of a shared link. After a pause of 6 s at 27 Mbit/s, the recovery took 9 s instead of 5 s, and 1,956 reads failed instead of 1,680 (one run each).
 Such an endpoint passes its probes, so it is tried again after each suspension, which doubles up to 30 s. Each trial delays the reads of about 2 s.
 A refund for every successful hedge was not taken: on a shared link, those hedges are the duplicates that the budget bounds.
