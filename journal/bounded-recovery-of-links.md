@@ -97,3 +97,17 @@ clears those backlogs in 4 to 5 s. Sync between validators still decodes each bl
 - **Memory.** Returning freed memory would bring back the page faults for which it was kept. A purge now uses `MADV_FREE` on whole huge pages: they stay mapped, the kernel can take them, and the metric
   subtracts `LazyFree`. After a burst it fell to 106 MB, against 240* for good. The allocator's reserve no longer counts toward `RLIMIT_DATA`: 151 MB instead of 1,139*.
 - **Descriptors** are divided once, at the start, so a set that grows later takes from the reserve.
+
+## On quiet cores
+
+At commit 636be60a, on AMD EPYC cores that nothing else used, apart from the 12 followers, which ran beside the end of a CI run. The first three rows alternated with 8ed013ae.
+
+| Case | 8ed013ae | 636be60a |
+|---|---|---|
+| 2,000 verified book streams of a follower with two cores, paused for 8 s in a run of 45 s: updates per second, of 50,000 | 9,400, 14,400, 20,600 | 50,000 in three runs |
+| The oldest block in those runs | 34 to 37 s, at the end | 9.7 to 10.4 s, the pause included |
+| 4 followers at 50,000 tx/s, paused for 10 s: time until all are active | Over 230 blocks behind after 20 s, in two runs | Within 8, 8 and 4 s |
+| 12 followers at 20,000 tx/s, likewise | 370 blocks behind after 24 s, in two runs | Within 4 s in three runs |
+
+In the alternating runs, one run of 8ed013ae and all three with 12 followers of 636be60a lost a follower at its start. Their ports were in the ephemeral range, beside the 2,000 connections of the streams.
+With that range moved, none was lost.

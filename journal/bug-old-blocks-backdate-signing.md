@@ -46,3 +46,5 @@ That is the result of the signing order too, and sparing the order would have br
 - A barrier is one node's claim. Every reachable endpoint first shows its latest block, so a replaying node that lies succeeds only while no honest one answers.
 - If every block is over 2 s old on arrival, a clock that is less fast than `W + 1` blocks last is neither confirmed nor refuted, and signing fails. Signing by the system clock there would drop the bound of 2 s.
 - A process with a client cannot know what an unrelated offline signer has signed. To void that order, every cancel would have to follow the fast clock, and so be delayed. That is inherent.
+- Following the stored `.valid_from` has that cost, as a second model tester showed: after one `--sign-only` payment, a cancel-all voided a later bid at 7 s of clock error, took 10 s at 15 s, and was refused at 600 s. Following it only for the accounts with an offline order is untried.
+- A forked worker and its parent have separate estimates, which differ by up to 100 ms. With a clock 4 s fast, the worker's bid outlasted the parent's cancel in 6 of 32 trials.

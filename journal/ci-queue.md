@@ -34,3 +34,7 @@ That run passed 2,215 of 2,216 jobs in 861 s, beside eight other builds. The fai
 
 **Costs.** A fixture that several tests share is built once per test. Nodes size their thread pools for two to six cores instead of 32, so only benchmarks run the largest pools.
 `/dev/shm` makes fsyncs free, so the deadlines of most tests no longer cover a real disk; the tests of slow disks inject their delays.
+
+## Whole runs
+
+A fresh clone passed 2,250 of 2,252 jobs on 18 cores that other work shared, at a load average of 150 to 300. Both failures were one bug of the presigned load. The clone had 4.6 GB.

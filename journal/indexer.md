@@ -62,3 +62,7 @@ add only index depth and disk reads, which was not measured. At 1.1 kB per trans
 
 One transaction is one server process, so 33 µs allow at most 30,000 tx/s on any number of cores. The goal needs at least four connections that each copy a share of the accounts. Their commits are then not atomic
 with the cursor: it takes either prepared transactions, which PostgreSQL disables by default, or views that hide the rows above the cursor, and their deletion at each start.
+
+## On eight quiet cores
+
+One run of `measure_indexer.py --seconds 30` at commit 636be60a, with the node, the load and PostgreSQL on the same eight cores: the lag at 20,000 tx/s was 186, 186 and 388 ms after 10, 20 and 30 s.

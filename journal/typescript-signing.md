@@ -21,5 +21,14 @@ An external signer got concurrent calls when a window ended during one, and [a c
 
 **Cost.** A remote signer with 50 ms per call signs 20 transactions a second, unless it declares `maxConcurrentCalls`. A `SigningKey` has no queue.
 
-**A cancel expired in that queue,** as a model tester found, behind 120 payments of a signer with 250 ms per call. Removals and skips now pass the calls of other sessions, together with their own predecessors, and that cancel takes 0.5 s. A removal passes its own session only after three quarters of its lifetime, because that expires what it passes.
-The window is still fixed at the call, so 23 of those payments expire. If it were fixed after the wait, an order could get a later `validFrom` than a cancel that was called after it, by another signer or with priority, and would outlast that cancel.
+## A cancel expires in the queue
+
+**Open.** A model tester found it behind 120 payments of a signer with 250 ms per call. `maxConcurrentCalls` avoids it.
+
+Commit c0d1b610 let removals pass other calls, and that cancel took 0.5 s. It was reverted, because a second model tester found three worse results, each in 3 of 3 runs:
+
+- A cancel with a short lifetime passed an earlier cancel of its session, which was then abandoned, so its order stayed open.
+- The payments before another session's cancel inherited its priority, and delayed the renewal of a dead man's switch from 0.6 to 13 s.
+- A revocation passed its own grant in another session.
+
+The window is fixed at the call, so 23 of those payments expire too. If it were fixed after the wait, an order could get a later `validFrom` than a cancel that was called after it, by another signer or with priority, and would outlast that cancel.

@@ -253,6 +253,19 @@ def test_cancel_voids_an_offline_order_that_is_submitted_after_it(
     assert client.submit_transaction(order).failure_reason == "order_voided"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored valid_from post-dates the cancel")
+def test_cancel_after_an_offline_signing_with_a_fast_clock_is_not_post_dated(
+    localnet: Localnet, client: Client, tmp_path: Path
+) -> None:
+    command_line = CommandLine(localnet, tmp_path)
+    library_path = str(compile_clock_offset(tmp_path, offset_seconds=12))
+    command_line.sign_transaction("transfer --to 0 --asset 0 --amount 1", LD_PRELOAD=library_path)
+    start_time_us = time.time_ns() // 1000
+    command_line.run_transaction("cancel-all", LD_PRELOAD=library_path)
+    [entry] = client.get_account_history(command_line.key.address).entries
+    assert entry.transaction.valid_from_us < start_time_us + 2_000_000
+
+
 @pytest.mark.parametrize("offset_seconds", [0, 4, 600])
 def test_cancel_voids_the_order_of_a_forked_worker_that_is_submitted_after_it(
     localnet: Localnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, offset_seconds: int

@@ -1,15 +1,9 @@
 import type { Signer } from "../formats/keys.js";
-import type { Operation } from "../formats/payload.js";
+import { isRemoval, type Operation } from "../formats/payload.js";
 import { signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
 import type { Reader } from "../reader.js";
 import { queueSigner } from "./signer-queue.js";
-import {
-  type AccountOptions,
-  drawRandomU64,
-  getUrgentLifetime,
-  type SigningOptions,
-  signWithClock,
-} from "./signing.js";
+import { type AccountOptions, drawRandomU64, type SigningOptions, signWithClock } from "./signing.js";
 import type { Outcome } from "./submission.js";
 import type { Submitter } from "./submitter.js";
 
@@ -34,7 +28,7 @@ export class Session {
       [reader],
       operation,
       { ...accountOptions, ...options },
-      (window, bytes) => this.#appendTransaction(window, bytes, getUrgentLifetime(operation, options)),
+      (window, bytes) => this.#appendTransaction(window, bytes, isRemoval(operation)),
     );
   }
 
@@ -43,7 +37,7 @@ export class Session {
     return this.submitter.submitTransaction(await this.signOperation(operation, options));
   }
 
-  async #appendTransaction(window: ValidityWindow, payloadBytes: Uint8Array, urgentLifetimeMs?: number) {
+  async #appendTransaction(window: ValidityWindow, payloadBytes: Uint8Array, isRemoval: boolean) {
     if (window.validFrom <= this.#previousValidFrom) {
       throw new RangeError(
         `validFrom ${window.validFrom} must exceed ${this.#previousValidFrom}, that of the previous transaction; use another session`,
@@ -54,17 +48,17 @@ export class Session {
     const queue = this.submitter.getSessionQueue(this.signer.address, sessionId);
     queue.order.signSkip ??= (skipWindow, after, isNeeded) =>
       signPayload(
-        queueSigner(this.signer, { sessionId, urgentLifetimeMs: 0, isNeeded }),
+        queueSigner(this.signer, isNeeded),
         chainId,
         { sessionId, after },
         skipWindow,
         new Uint8Array(),
       );
-    const slot = queue.order.reserveSlot(window, urgentLifetimeMs !== undefined);
+    const slot = queue.order.reserveSlot(window, isRemoval);
     try {
       const sequencing = { sessionId, after: slot.predecessor?.validFrom };
       const transaction = await signPayload(
-        queueSigner(this.signer, { sessionId, urgentLifetimeMs }),
+        queueSigner(this.signer),
         chainId,
         sequencing,
         window,

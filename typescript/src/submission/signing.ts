@@ -12,14 +12,7 @@ import {
 import { OrderIdChangedError, PostDatedOrderError } from "../errors.js";
 import type { Address, Hash } from "../formats/borsh.js";
 import type { Signer } from "../formats/keys.js";
-import {
-  type Delegation,
-  encodePayload,
-  isRemoval,
-  isRenaming,
-  listItems,
-  type Operation,
-} from "../formats/payload.js";
+import { type Delegation, encodePayload, isRenaming, listItems, type Operation } from "../formats/payload.js";
 import { MAX_WINDOW_US, signPayload, type Transaction, type ValidityWindow } from "../formats/transaction.js";
 import { checkInteger, rejectUnknownOptions } from "../utilities.js";
 import { queueSigner } from "./signer-queue.js";
@@ -96,14 +89,6 @@ export async function signWithClock(
   return transaction;
 }
 
-/** Returns the lifetime of a removal, which has priority in the queue of its signer. */
-export function getUrgentLifetime(
-  operation: Operation,
-  { lifetimeMs = DEFAULT_LIFETIME_MS }: SigningOptions,
-): number | undefined {
-  return isRemoval(operation) ? lifetimeMs : undefined;
-}
-
 /** Returns true once for a transaction that this process has signed, and never for one that was restored from bytes. */
 export function claimFirstSubmission(transaction: Transaction): boolean {
   return unsubmittedTransactions.delete(transaction);
@@ -118,12 +103,6 @@ export async function signUnordered(
 ): Promise<Transaction> {
   const clock = SharedClock.getClock(chainId);
   return signWithClock(clock, [...clock.openClients], operation, options, (window, payloadBytes) =>
-    signPayload(
-      queueSigner(signer, { urgentLifetimeMs: getUrgentLifetime(operation, options) }),
-      chainId,
-      { nonce },
-      window,
-      payloadBytes,
-    ),
+    signPayload(queueSigner(signer), chainId, { nonce }, window, payloadBytes),
   );
 }

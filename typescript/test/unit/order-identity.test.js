@@ -259,31 +259,19 @@ describe("an external signer", () => {
     },
   );
 
-  /** Signs 120 payments at 250 ms each, and then `operations`. Returns the indices of those in the order of all signatures. */
-  async function signBehindPayments(operations, isSameSession) {
+  test.fails("signs a cancel within its lifetime of 30 s behind 120 payments of 250 ms each", async () => {
     const advanceMonotonicClock = mockMonotonicClock(true);
     const client = createClient([await startNode(chain)]);
     await client.getTime();
     signer.signBytes = (bytes) => sleepFor(0).then(() => advanceMonotonicClock(250) ?? key.signBytes(bytes));
     const [payroll, signed] = [client.openSession(signer), []];
-    const trading = isSameSession ? payroll : client.openSession(signer);
     const signOperation = (session, operation) =>
       session.signOperation(operation).then(() => signed.push(operation));
     await Promise.all([
       ...Array.from({ length: 120 }, () => signOperation(payroll, transfer)),
-      ...operations.map((operation) => signOperation(trading, operation)),
+      signOperation(client.openSession(signer), cancel),
     ]);
-    return operations.map((operation) => signed.indexOf(operation));
-  }
-
-  test("signs a cancel and its predecessors before the payments of another session", async () => {
-    expect(await signBehindPayments([place, replace, cancel], false)).toEqual([1, 2, 3]);
-  });
-
-  test("signs a cancel behind the payments of its session after three quarters of its lifetime", async () => {
-    const [index] = await signBehindPayments([cancel], true);
-    // The mocked clock has a fraction, so the comparison at 75 signatures can round either way.
-    expect([75, 76]).toContain(index);
+    expect(signed.indexOf(cancel)).toBeLessThan(120);
   });
 
   test("delays no later call beyond the timeout, and its late answer counts", async () => {
