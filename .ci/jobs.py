@@ -15,17 +15,18 @@ JONQUIL, CHAOS = (str(ROOT / "target/debug" / name) for name in ("jonquil", "jon
 CARGO_TEST = ("cargo", "test", "--workspace", "--locked")
 
 RUST_CORE_COUNTS = {
-    "chaos/links": 4,
-    "chaos/scenarios": 4,
+    "chaos/links *": 4,
+    "chaos/prediction *fivefold_overload*": 4,
+    "chaos/scenarios *": 4,
     "cli/*": 3,
-    "indexer/postgres": 4,
-    "node/cluster": 3,
+    "indexer/postgres *": 4,
+    "node/cluster *": 3,
     "workload/*": 3,
     **dict.fromkeys(("api/*", "dial/*", "follower/*", "network/*", "node/*", "rpc/*"), 2),
     # These split their work by the number of cores.
     **dict.fromkeys(("state/*", "workers/*"), 2),
 }
-"""By suite; the first match counts. The tests of other suites run on virtual time or none, on one core."""
+"""By suite and test; the first match counts. Other tests run on virtual time or none, on one core."""
 DISK_SUITES = ("archive/*", "cli/data_directory", "node/home", "storage/*")
 """They test the behaviour of a file system."""
 IGNORED_SUITES = ("*/postgres", *(() if os.environ.get("SKIP_LINK_TESTS") else ("chaos/links",)))
@@ -52,11 +53,14 @@ def list_rust_jobs() -> Iterator[Job]:
         executable, directory = message["executable"], Path(message["manifest_path"]).parent
         target = message["target"]
         suite = f"{directory.name}/{target['name'] if target['kind'] == ['test'] else 'unit'}"
-        core_count = next((count for key, count in RUST_CORE_COUNTS.items() if fnmatchcase(suite, key)), 1)
         omitted_names = [] if matches_any(suite, IGNORED_SUITES) else list_test_names(executable, "--ignored")
         for name in list_test_names(executable):
             if name not in omitted_names:
                 command = [executable, "--exact", name, "--include-ignored"]
+                counts = (
+                    count for key, count in RUST_CORE_COUNTS.items() if fnmatchcase(f"{suite} {name}", key)
+                )
+                core_count = next(counts, 1)
                 yield Job(
                     suite, name, command, core_count, directory, needs_disk=matches_any(suite, DISK_SUITES)
                 )

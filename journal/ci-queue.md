@@ -38,3 +38,4 @@ That run passed 2,215 of 2,216 jobs in 861 s, beside eight other builds. The fai
 ## Whole runs
 
 A fresh clone passed 2,250 of 2,252 jobs on 18 cores that other work shared, at a load average of 150 to 300. Both failures were one bug of the presigned load. The clone had 4.6 GB.
+On 32 cores, the build took 280 s, and all jobs but one had ended 617 s later. That one simulates 20 seeds on four threads, and had one core. It now has four.
