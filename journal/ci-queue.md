@@ -39,3 +39,6 @@ That run passed 2,215 of 2,216 jobs in 861 s, beside eight other builds. The fai
 
 A fresh clone passed 2,250 of 2,252 jobs on 18 cores that other work shared, at a load average of 150 to 300. Both failures were one bug of the presigned load. The clone had 4.6 GB.
 On 32 cores, the build took 280 s, and all jobs but one had ended 617 s later. That one simulates 20 seeds on four threads, and had one core. It now has four.
+
+The next run took 926 s, and failed `readiness_fails_while_a_thread_of_a_follower_is_stuck`. By reading, the test had stopped the wrong thread: since a runtime starts a blocking thread
+in advance, two threads are named `feed`, and the worker is whichever takes its task first. The test now stops both.

@@ -40,7 +40,10 @@ fn stop_threads(operator: &Operator, thread_name: &str) -> impl Iterator<Item = 
 fn check_stuck_threads(operator: &Operator, thread_names: &[&str]) {
     for thread_name in thread_names {
         operator.wait_for_readiness("ok");
-        let _stopped = stop_threads(operator, thread_name).next().expect(thread_name);
+        // The feed's runtime has an idle blocking thread of the same name, and either can become its one worker.
+        let thread_count = if *thread_name == "feed" { usize::MAX } else { 1 };
+        let stopped_threads = Vec::from_iter(stop_threads(operator, thread_name).take(thread_count));
+        assert!(!stopped_threads.is_empty(), "no thread has the name {thread_name}");
         // The engine may be named instead, if it waits for a lock of the stopped thread.
         operator.wait_for_readiness("blocked: the ");
     }
